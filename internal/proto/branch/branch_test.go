@@ -154,3 +154,18 @@ func TestLongBranchRidesNoSlowerAsItShrinks(t *testing.T) {
 		t.Errorf("it takes %.1f s", s)
 	}
 }
+
+func TestCarrierSeeksAGuideOnlyIfManyAuthorsCiteWhatItLacks(t *testing.T) {
+	for perSecond, want := range map[int][2]int{2: {0, 0}, 30: {20, 25}} {
+		var g branch.Guide
+		guides := 0
+		for i := range 10 * perSecond {
+			if g.Choose(at(float64(i)/float64(perSecond)), author(i).Addr, wire.ID{}) {
+				guides++
+			}
+		}
+		if guides < want[0] || guides > want[1] {
+			t.Errorf("with %d a second it has dialled %d in 10 s", perSecond, guides)
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 	// A member leaves a bundle to the carrier for grace, and as long after each convoy: time for the carrier to link to the other side.
 	// It does so for longestLeave at most, against a carrier that passes on anything else.
 	grace, longestLeave = 2500 * time.Millisecond, time.Minute
+	// The carrier seeks a guide from leastCiting hand-overs in a second that cite what it lacks, and another each guideEvery.
+	leastCiting, guideEvery = 5, 400 * time.Millisecond
 	// convoyLife is how long a convoy is served. Repair takes less.
 	convoyLife = 1500 * time.Millisecond
 	// maxConvoys bounds those that are kept.

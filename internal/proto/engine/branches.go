@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"net/netip"
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/convoy"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/branch"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/elect"
@@ -85,6 +88,21 @@ func (c *Channel) holdsBranch() bool {
 func (c *Channel) pollAuthor(author elect.Route, holds bool) {
 	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never {
 		c.releaseLate(c.now())
+	}
+}
+
+// seekBranch has a carrier that can fetch nothing of what authors cite link to one of them, and compare logs with it.
+func (c *Channel) seekBranch(author elect.Route, dep wire.ID) {
+	now, g := c.now(), &c.guide
+	if !c.inCrowd() || c.graph.Oldest() != mono.Never || c.fetcher.Behind() >= farBehind/4 {
+		return
+	}
+	if at := slices.IndexFunc(c.peers(), func(p *mesh.Peer) bool { return p.Addr == g.Addr }); at >= 0 {
+		c.reconciler.Lead(c.peers()[at], g.Dep)
+		g.Addr = netip.AddrPort{}
+	} else if g.Choose(now, author.Addr, dep) { // its letter has opened its NAT
+		c.group.MakeRoom(now)
+		c.group.Approach(now, link.Contact{Addr: g.Addr, Reach: link.Public}, nil)
 	}
 }
 
