@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/later"
+	"kestrel.example/skein/internal/long"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
@@ -269,6 +270,7 @@ func (g *group) readsAll(r *run) {
 }
 
 func TestLaterBinarySharesAChannelWithThisOne(t *testing.T) {
+	long.Skip(t)
 	g := &group{T: t, programs: map[bool]string{false: build(t, nil), true: build(t, edits)}, sent: map[string]sent{}}
 	g.nodes = []*node{g.join(false, nil)}
 	for i := 1; i < 8; i++ {
