@@ -50,3 +50,31 @@ A member rehearses again whenever its channel has doubled, so in one that fills 
 
 I expected a fifth off the simulator's largest heap. In a fortieth of `kestrel.toml` it fell from 1,770 to 1,690 MB, since surplus links are closed at five a second
 and tables keep their room until few links are left. That did not pay for the slower start.
+
+## Sparing the keepers
+
+On real machines, 54,400 phones that joined within 30 s overloaded three keepers for good. Sessions were the first cause. But a phone whose `AttachFleet` hung did not
+yet count its channel as kept, and so rehearsed. It now does from the call.
+
+Two thirds of the packets that a joiner sent to keepers were the mesh's. Each row adds to the one above, on one seed. The waits of three seeds did not change.
+
+| Change | Packets to keepers, a phone |
+| --- | --- |
+| None | 99 |
+| With an introducer, a phone does not dial its three keepers | 85 |
+| Small changes of the census travel after 10 s | 76 |
+| A quiet newcomer takes its links from rosters, and does not walk | 53 |
+
+In the end a phone dials one keeper all the same, since a keeper may use other introducers.
+
+With 2,000 phones and keepers that take 2 ms a packet, the offered load was six times what they could read. It fell under their capacity within 20 s of the last join.
+With a channel of over 1,500, whose crew they are, it took about 70 s. Dialling as sparingly as a settled member does, and not telling keepers of their own list, saved
+another 15% and was not kept.
+
+## Storing the roll
+
+Each member that a joiner met cost a write of the settings, with four syncs. A new name is in the roll's note at once, so only its address needs the settings.
+Gathering those for 10 s took a joiner of a channel of 100 from 65 syncs to 46 with keepers, and from 206 to 87 without.
+
+It is on only with keepers. Without them it drew `TestAuthorsSendFewerCopiesWhenNoDownlinkTakesThemAll` anew, which then failed. That story fails on 3 seeds of 30 before the
+change and on 2 after: the carrier's downlink is all but full. Once that is cured, `takeRoll` can gather in all channels. One story of damage must then empty the journal first.
