@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/long"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
@@ -111,6 +112,7 @@ func size(t testing.TB, d *memdisk.Disk, name string) int64 {
 }
 
 func TestAnyOneBadByteLosesNothing(t *testing.T) {
+	long.Skip(t)
 	f := newFolder(t)
 	if len(f.disk.Files()) < 8 {
 		t.Fatalf("too few kinds of file: %v", f.disk.Files())

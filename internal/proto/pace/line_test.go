@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/long"
 	"kestrel.example/skein/internal/unmet"
 )
 
@@ -127,6 +128,7 @@ func TestServerIsNotHeldToAPhonesAllowance(t *testing.T) {
 }
 
 func TestJitterIsNoQueue(t *testing.T) {
+	long.Skip(t)
 	for _, jitter := range []time.Duration{40 * ms, 100 * ms, 300 * ms} {
 		t.Run(fmt.Sprint(jitter), func(t *testing.T) {
 			onSeeds(t, func(t *testing.T, seed uint64) {
@@ -236,6 +238,7 @@ func TestHistoryFillsASlowUplinkAndHardlyDelaysLiveFrames(t *testing.T) {
 }
 
 func TestTrainsMeasureASilentUplinkCheaply(t *testing.T) {
+	long.Skip(t)
 	for _, c := range []struct{ line, asked, least, kilobytes float64 }{
 		{0.38, 10, 0.34, 16}, {2, 10, 1.5, 16}, {10, 10, 7.5, 96}, {1000, 1000, 300, 1200},
 	} {
