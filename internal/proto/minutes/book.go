@@ -38,6 +38,8 @@ type Book struct {
 	size int64
 	// unsaved holds the records that count and are not stored, and own those that the settings have.
 	unsaved, own []*record.Record
+	// signed holds those that the last write made count. Unsaved ones may have come before them, and voided them.
+	signed []*record.Record
 	// changes holds those that are stored, in order, and untold the next.
 	changes []Change
 	untold  Change
@@ -96,14 +98,14 @@ func (b *Book) HasStoredPass(seat policy.Seat) bool {
 	return b.HasPass(seat) && !slices.ContainsFunc(b.unsaved, func(r *record.Record) bool { return r.Subject == seat.Author && r.Kind != record.Lower })
 }
 
-// ForApp returns the records by which an app is told a message's verdict: those that are stored. If a crash took a ban
+// ForApp returns the records by which an app is told a message's verdict: those whose change is stored. If a crash took a ban
 // that had hidden the message, and the ban never came again, no change would bring the message back.
 func (b *Book) ForApp(h policy.Header) *policy.State {
 	if !b.Changing() {
 		return b.State
 	}
 	return b.Without(h, func(r *record.Record) bool {
-		return (r.Kind == record.Lower || r.Kind == record.Redact) && slices.Contains(b.unsaved, r)
+		return (r.Kind == record.Lower || r.Kind == record.Redact) && (slices.Contains(b.unsaved, r) || slices.Contains(b.signed, r))
 	})
 }
 
@@ -187,6 +189,7 @@ func (b *Book) Finish(w *Write, size int64, err error) {
 	if w.Change != nil {
 		b.note(*w.Change)
 	}
+	b.signed = w.Signed
 	for _, r := range w.Signed {
 		b.untold.cover(b.Add(r))
 	}

@@ -150,3 +150,17 @@ func TestAMemberWritesOnlyUnderAStoredGrant(t *testing.T) {
 		d.write(0, nil)
 	}
 }
+
+func TestARecordThatADemotionOvertakesNeverCountsForTheApp(t *testing.T) {
+	d, moderator := newDesk(), ed25519.NewKeyFromSeed(append(make([]byte, 31), 1))
+	appointment := record.Draft{Kind: record.Grant, Subject: wire.KeyOf(moderator), Role: record.Moderator}.Sign(wire.ChannelID{}, owner)
+	grant := record.Draft{Kind: record.Grant, Subject: wire.Key{7}, Role: record.Writer}.Sign(wire.ChannelID{}, owner)
+	d.write(0, nil, appointment, grant)
+	own := record.Draft{Kind: record.Lower, Under: appointment.ID, Subject: wire.Key{7}}.Sign(wire.ChannelID{}, moderator)
+	w := d.Begin(at(0), 9, []*record.Record{own})
+	d.Take(record.Draft{Kind: record.Lower, Subject: wire.KeyOf(moderator)}.Sign(wire.ChannelID{}, owner), false)
+	d.Finish(w, 1, nil)
+	if h := (policy.Header{Seat: policy.Seat{Author: wire.Key{7}, Under: grant.ID.Ref()}}); !d.ForApp(h).Stands(h) {
+		t.Error("a ban hides a message, and no change will say that it has lapsed")
+	}
+}
