@@ -198,7 +198,7 @@ func (c *Channel) FetchFrom(sibling fleet.Keeper, heads []wire.ID) (linked bool)
 	c.touch()
 	at := slices.IndexFunc(c.peers(), func(p *mesh.Peer) bool { return p.Key == sibling.Key })
 	if at < 0 {
-		c.group.AddSeeds(c.now(), mesh.Seeds{Members: []netip.AddrPort{sibling.Addr}})
+		c.group.ApproachServer(c.now(), sibling.Addr)
 	}
 	for _, id := range heads {
 		if at >= 0 && !c.cutting && !c.holds(id) {
