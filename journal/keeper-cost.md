@@ -140,5 +140,6 @@ Measured again after the changes above, on loopback and in memory, with 1,000 ch
 | 1,000 messages a second | 1.01 to 1.25 cores | 1.08 to 1.21 |
 
 So a message now costs the same, and the wakes a core are 1.2 to 1.4 times NATS's: **still a miss.** The three handshakes' arithmetic alone is a third of what NATS spends on a wake.
+With loss, as in the first table, a wake's p99 is now 359 to 383 ms against 7.1 to 7.6 s.
 
 A few sends hung while a keeper was down. The load never asked again when its two receipts had different views, as they do across a fence. None has hung since it does.
