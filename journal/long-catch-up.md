@@ -74,7 +74,9 @@ Seconds for 20 other seeds, as the median and the most:
 The slowest of the first 60 now takes 14 s. On a short queue at 15% loss the median sends 1.44 times what it must, in place of 1.42, and the worst tenth 1.55 in place of 1.46.
 Letting a batch's loss go below zero was our first guess, and made a sixth of the seeds take 28-180 s.
 
-**Not cured.** In about 1 start of 60 the holder's first stamps are lost, and history keeps its link from ever being idle. Its pace then grows by only half each second.
+**The other kind** hit 3 of 37 real starts, and cost each about 12 s. History filled the holder's link before any stamp had found it idle, so the link was never calibrated, and the pace grew by only half each second.
+Whether a stamp met a queue was judged by the rate proved at the time. Now it is judged again as that rate grows. Of 150 simulated catch-ups of 8,000 messages, the slowest took 8.9 s in place of 11.5.
+In 27 real runs the first tenth of the history then took 3.2-6.8 s, where such a start had taken 11-17.
 
 ## After an outage
 

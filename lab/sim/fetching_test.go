@@ -241,3 +241,24 @@ func TestConversationGoesBeforeAnAuthorsBacklogInManyChannels(t *testing.T) {
 		t.Errorf("the friend's messages waited up to %v", waits)
 	}
 }
+
+// In these seeds history filled the holder's link before any stamp had found it idle. They took 9 to 12 s.
+func TestLoneHolderFindsItsPaceOnALinkThatIsNeverIdle(t *testing.T) {
+	t.Parallel()
+	var took []float64
+	for _, seed := range []int{69, 106, 120} {
+		rep := simulate(t, Options{MockCiphers: true}, fmt.Sprintf(`
+			seed = %d
+			warmup = "2s"
+			duration = "2s"
+			participants = 2
+			network = { loss_in = [0.15, 0.15], delay = ["22.5ms", "22.5ms"], jitter = "0s", uplink_mbit = [1e3, 1e3], downlink_mbit = [1e3, 1e3] }
+			channels = [{ members = [2, 2], rate = [0.1, 0.1], backlog = 8000 }]
+			faults = [{ kind = "join", at = "1s", count = 1 }]
+			`, seed))
+		took = append(took, float64(rep.Faults[0].CatchUpS.Max))
+	}
+	if slices.Sort(took); took[1] > 8 {
+		t.Errorf("the catch-ups took %.1f s", took)
+	}
+}
