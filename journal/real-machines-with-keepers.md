@@ -39,3 +39,32 @@ Nothing was duplicated, reordered or falsely confirmed in any judged run.
 - **Run 4.** Under the same load, these machines were from 20 to 81% busy. The slowest took its packets 1.4 s late, from before the cut on, and each machine holds 3% of the members.
   So this p99 says little about the heal. Later runs leave out the slowest machines, by a probe that is taken first.
 - **Run 5.** Those not hit sent 1,100 packets a second and 5.8 Mbit/s, which filled the machines. In a kept channel, each new link made a member tell all unanswering neighbours of the fleet again.
+
+## After the first fixes
+
+All at 0bcda2e, on the fastest 35 of 40 machines, with the keepers on the three fastest. That commit has phones that back off, keepers that shed load, less chatter at a join,
+a ration for history and a second tier of relays. These runs do not say what each gains by itself, and they had better machines than runs 3 to 5.
+
+| Run | Load | Result | Median / worst machine busy | Their packets late, ms |
+| --- | --- | --- | --- | --- |
+| 6 | As run 3; `settle` 100 s | The joins drained within the warm-up. **Collapse 5 s into the sending:** 40 of 50 million pairs had not arrived, 13,159 messages were unconfirmed, and **1,429 findings of "missing" were wrong.** | 78 / 84% | 332 / 1,573 |
+| 7 | As run 5 | Every promise held. Those not hit had a p99 of about 290 ms before, 541 in the second of the death, and **1.3-2.9 s** from the return on, at up to 692 packets a second. The catch-up's p99 was 15.4 s. | 54 / 69% | 7 / 247 |
+| 8 | As run 4 | Every promise held. From the cut on, those not hit had a p99 of at most 901 ms in any second, at up to 290 packets. The stream's first second had 1,409. The catch-up's p99 was 5.0 s. | 60 / 81% | 2 / 31 |
+| 9 | `kestrel-asleep` at 20,000 phones, with the faults below | Every promise held in 21 million deliveries, and every message was kept. | 50 / 74% | 1 / 185 |
+
+In run 9, beside the file's own kills and the death of a keeper for 30 s, one machine lost power at 20 s for 5.5 s, one was paused at 38 s for 5 s, and three were cut off at 49 s for 10 s.
+
+| p99 in run 9, ms | Busy channel | The next three kinds | Smallest channels | Targets |
+| --- | --- | --- | --- | --- |
+| Wait | **539** | 3,228, 1,384 and 4,063 | 528 | 500; 800 in the smallest |
+| Confirmed | 641 | 537-651 | 670 | 1,000 in the smallest |
+| Wake | 1,183 (of 40) | 578-1,046 | 460 | 5,000; 1,200 |
+| Push | | | **1,614** | 1,000 |
+
+The slow waits of the middle channels fit the first six seconds, when nine in ten of each member's neighbours have just fallen asleep. That was not traced.
+
+**The seventh did not hold, so the whole was not started,** and the runs at 20,000 members wait for the same 256 machines. In run 6 each machine had 1,700 phones, against 625 in run 9.
+The seventh is harsher than the whole in one way: the busy channel keeps its rate, so nearly all of its members wake to write, where at full size about a third are awake.
+But a shortage must cost time and no more, and this one fed itself. Searches, thousands of heads, and frames that queued and never left took the CPU that was short.
+
+These runs took 123 core-hours.
