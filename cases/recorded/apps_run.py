@@ -578,7 +578,7 @@ class Run:
         self.record["remains"] = [f"{x.name}: {name} in {path}" for x in machines for name, path in x.texts().items() if name in erased]
 
     def members(self) -> list[App]:
-        return [a for a in self.apps if a not in self.lowered]
+        return [a for a in self.apps if a.key not in {x.key for x in self.lowered}]  # a ban covers all devices of its key
 
     def settled(self) -> bool:
         lowered = {act["target"] for act in self.record["acts"]}
