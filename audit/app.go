@@ -149,7 +149,10 @@ func (a *app) finish(ctx context.Context, record []event) {
 	for _, old := range lives[:len(lives)-1] {
 		a.offer(ctx, old.lastPosition())
 	}
-	end := event{Kind: ended, Status: &status{}}
+	end, postless := event{Kind: ended, Status: &status{}}, map[string]bool{}
+	for _, e := range lives[len(lives)-1].log {
+		postless[e.Position] = e.Post == ""
+	}
 	for start := ""; ; {
 		if err := a.get(ctx, a.channel, end.Status); err != nil {
 			a.rec.add(event{Kind: broke, Text: fmt.Sprintf("no last status: %v", err)})
@@ -161,7 +164,7 @@ func (a *app) finish(ctx context.Context, record []event) {
 		if a.trims {
 			start = end.Status.Start
 		}
-		end.Sum, end.BackSum = a.reread(ctx, "after", start), a.reread(ctx, "before", "end")
+		end.Sum, end.BackSum = a.reread(ctx, "after", start, postless), a.reread(ctx, "before", "end", postless)
 	}
 	if a.waiting(end.Status) {
 		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("it ended with %d IDs missing, and recovering from %q", len(end.Status.Missing), end.Status.Recovering)})
@@ -179,13 +182,19 @@ func (a *app) offer(ctx context.Context, position string) {
 }
 
 // reread pages through the whole log and returns its logSum, or what went wrong.
-func (a *app) reread(ctx context.Context, direction, position string) string {
+// It leaves out the posts at the positions that an older release streamed without one.
+func (a *app) reread(ctx context.Context, direction, position string, postless map[string]bool) string {
 	var all []event
 	for seen := map[string]bool{}; !seen[position]; {
 		seen[position] = true
 		page, err := a.page(ctx, direction, position)
 		for until := time.Now().Add(mendTime); codeOf(err) == "damaged" && time.Now().Before(until) && sleep(ctx, pollGap); {
 			page, err = a.page(ctx, direction, position)
+		}
+		for i, e := range page {
+			if postless[e.Position] {
+				page[i].Post = ""
+			}
 		}
 		switch {
 		case err != nil:

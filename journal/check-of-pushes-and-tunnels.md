@@ -1,0 +1,75 @@
+# Do pushes, tunnels and sleepers in owned channels keep their promises on real nodes?
+
+The tester is a model, and wrote none of the product's code. All figures are from real processes on four cores of a crowded machine, so the waits are rough.
+
+## Method
+
+The rig is that of [the check of keepers and owners](check-of-keepers-and-owners.md): phones behind NAT, a round trip of 90 ms, 10-20% loss, uneven authors and volumes that lose power. It gained:
+
+- **`pushes_run.py`.** Phones in 10 to 80 channels wake only to write or for a push, and half are killed in between. Two more only show notifications. The gateway is a real ntfy, and the rig decrypts with code of its own.
+  Traffic is sparse, since in a busy channel the next push hides a lost one. There is no last sync.
+- **`offices`.** Half the routers drop UDP, and firewalls come and go. TCP takes the same lossy line, at 2-10%.
+- **`splits`,** of the whole network with its keepers, and **`mobile`,** in which phones call package `mobile`, and so the Go API.
+
+| Promise | How it is checked |
+| --- | --- |
+| Saved, once, in order, retries, `Sync`, missing; kept, and unreadable to keepers; exact bans, agreement, erasure | As before |
+| A kept message is pushed, through the loss of keepers | Within 45 s each subscriber has a push that stands for it, or has had it on a visit |
+| Waking and syncing at each push brings the message | Each phone's log at the end |
+| A push is true | Its ID, channel, author, post and text equal a send's. It is whole up to 3,500 bytes. |
+| No push goes to its author, an ended subscription or a banned key | Against the times of those calls |
+| A redaction erases | No push has the text 5 s after the moderator's sync |
+| `Sync` covers redactions | A sync by keepers shows all that a moderator had synced before it |
+| An upgraded channel loses nothing, and can get keepers | Runs that start with a80de10 |
+
+With `plant`, the checkers caught all 11 and all 16 kinds of planted fault. At first the older one missed a planted second copy of the text "ok", which it could not attribute to a send. It now goes by the post too.
+
+## Finds
+
+All are fixed, and each fix was checked with its case in `cases/bugs`.
+
+| What happened | Found by | Case |
+| --- | --- | --- |
+| In an owned channel keepers never copied subscriptions. Each push came thrice, and none once all three had been wiped in turn. | Seed 312: 315 of 593 never came | `owned_subscriptions_are_not_copied` |
+| The keeper that pushes missed a new subscription, and its first message was never pushed | Seed 311 | `new_subscriber_is_not_pushed` |
+| A push came before its message was kept. The phone synced without it, and got no other. | Seed 315: 3 of 1,575 | `early_push_is_never_fetched` |
+| A restarted keeper pushed old messages to subscriptions that had ended | Seed 317 | `returning_keeper_pushes_to_ended` |
+| A reminder pushed a text 20 s after its redaction | Reading | `reminder_pushes_redacted_text` |
+| A moderator redacted, synced and slept, and the record had not left its phone | Seed 312 | `synced_redaction_is_not_kept` |
+| A restored member waited for good for a keeper that had come and gone since its backup | Seed 304: all five restored members | `restore_waits_for_replaced_keeper` |
+| With no introducer, an invite from a phone on a visit led nowhere | A script | `invite_names_no_keeper` |
+| With its log and journal both lost, a node believed a stale note, and wrote ahead of its own confirmed message | 22 trials of damage | `log_and_journal_deleted` |
+| The page counted purged spam as unread; the chat never showed a message that came to stand again | A script | `page_counts_void_as_unread`, `chat_omits_restored_message` |
+| At 10% loss, 1,000 messages took 28 s through a tunnel, and their bytes 1.8 s by plain TCP. Now they take 7 s. | Seed 320 | None |
+
+Seed 304 passed, since the checker only counts an app that gives up a recovery. So read the findings in lower case too.
+
+Two prices are as the manual says. A restored phone that wakes only briefly, among others that do, could not send for over 100 s (seed 329). And at 10% loss, a wake in a busy channel took 3.1 s through a tunnel and 0.6 s outside, at the median (seed 331).
+
+## Cases that no longer reached their setting
+
+Five cases stop early in the form that they had at a80de10. Two search for plain text, which is now sealed. In three, the journal mends the damage or holds the file that they delete.
+With only those checks of the setting taken out, and the journal left live, all five pass. Widening them to 11 kinds of damage gave the one find above; `promises/damage_beside_journal` has the other ten.
+
+`past_listing_limit_storms` timed out because the rig searched a node's whole folder at each of 8,200 creates. It now reads one file, and the case passes.
+
+## Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `sendUnanswered` waits for the answer's loss | As strict. It now always reaches its setting. |
+| Searches for sealed text; the rig's app syncs after a refused answer; a send cut short by `Leave` may have been saved | As strict, and as the manual says |
+| The rig waited 3 s before it trusted a healed keeper | **Looser:** it worked around a bug. The wait is gone. Waiting for "ready" is right. |
+| `TestASpammerThatIgnoresItsBan…` | The old form was wrong: in 45 runs no `Sync` lacked a logged message, but in 15 up to three void ones were logged later. The new one was **looser**: it no longer asked that logs agree. That is back. |
+| `TestLibraryImportsNothingHeavy` allows `net/http` and TLS | Looser, as tunnels require. It is no fault test. |
+| `TestLossCostsLittleTime`, the drained keeper, the pushes' `expect`, drawn owned seeds | Stricter: the earlier bounds are back, or excuses are gone |
+| Expected failures that became ordinary tests; the seats' interleavings; counts of dormant links, pieces and ports; the journal's marker; a click by script | As strict |
+| The simulator's findings follow backups; a confirmation that was trimmed unread; a copy survives by order too | As strict: each mends the record, and widens no excuse |
+| A member from now may mark what any member marked under a late entry | A little looser: any member, not just the one that gave it its start. A needless mark is allowed. |
+| A sync is not judged if its disk is lost in the same window, with a waiver pending; a zeroed bundle counts as damaged | A little looser, each in one narrow setting in which the judge was wrong |
+| Long tests run only under `-run` | As strict in CI, which gives `-run .`. A plain `go test` proves less. |
+
+## What went wrong in the check
+
+- Seeds 328 and 335 failed because the rig took a key's two devices for two keys, at a ban and at its end. The rig was mended, and nobody else has checked that.
+- The first four forms of `early_push_is_never_fetched` passed. In those that were traced, the phone's look never reached the keeper that had pushed, so a reminder hid the fault.
