@@ -149,10 +149,7 @@ func (a *app) finish(ctx context.Context, record []event) {
 	for _, old := range lives[:len(lives)-1] {
 		a.offer(ctx, old.lastPosition())
 	}
-	end, postless := event{Kind: ended, Status: &status{}}, map[string]bool{}
-	for _, e := range lives[len(lives)-1].log {
-		postless[e.Position] = e.Post == ""
-	}
+	end, streamed := event{Kind: ended, Status: &status{}}, lives[len(lives)-1].log
 	for start := ""; ; {
 		if err := a.get(ctx, a.channel, end.Status); err != nil {
 			a.rec.add(event{Kind: broke, Text: fmt.Sprintf("no last status: %v", err)})
@@ -164,7 +161,7 @@ func (a *app) finish(ctx context.Context, record []event) {
 		if a.trims {
 			start = end.Status.Start
 		}
-		end.Sum, end.BackSum = a.reread(ctx, "after", start, postless), a.reread(ctx, "before", "end", postless)
+		end.Sum, end.BackSum = a.reread(ctx, "after", start, streamed), a.reread(ctx, "before", "end", streamed)
 	}
 	if a.waiting(end.Status) {
 		a.rec.add(event{Kind: broke, Text: fmt.Sprintf("it ended with %d IDs missing, and recovering from %q", len(end.Status.Missing), end.Status.Recovering)})
@@ -182,8 +179,7 @@ func (a *app) offer(ctx context.Context, position string) {
 }
 
 // reread pages through the whole log and returns its logSum, or what went wrong.
-// It leaves out the posts at the positions that an older release streamed without one.
-func (a *app) reread(ctx context.Context, direction, position string, postless map[string]bool) string {
+func (a *app) reread(ctx context.Context, direction, position string, streamed []event) string {
 	var all []event
 	for seen := map[string]bool{}; !seen[position]; {
 		seen[position] = true
@@ -191,16 +187,11 @@ func (a *app) reread(ctx context.Context, direction, position string, postless m
 		for until := time.Now().Add(mendTime); codeOf(err) == "damaged" && time.Now().Before(until) && sleep(ctx, pollGap); {
 			page, err = a.page(ctx, direction, position)
 		}
-		for i, e := range page {
-			if postless[e.Position] {
-				page[i].Post = ""
-			}
-		}
 		switch {
 		case err != nil:
 			return err.Error()
 		case len(page) == 0:
-			return logSum(all)
+			return logSum(asStreamed(all, streamed))
 		case direction == "after":
 			all, position = append(all, page...), page[len(page)-1].Position
 		default:

@@ -462,5 +462,5 @@ func (l *life) agreesWith(entries []event) bool {
 // beginsWith compares the log with entries. A life that was cut short may have read only some of them.
 func (l *life) beginsWith(entries []event) bool {
 	n := min(len(entries), len(l.log))
-	return (n == len(entries) || !l.last) && logSum(l.log[:n]) == logSum(entries[:n])
+	return (n == len(entries) || !l.last) && logSum(asStreamed(l.log[:n], entries)) == logSum(entries[:n])
 }

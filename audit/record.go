@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -88,6 +89,21 @@ func logSum(entries []event) string {
 		b = fmt.Appendln(b, e.Position, e.ID, e.Author, e.Sum, e.Late, e.Post, e.Repeat)
 	}
 	return fmt.Sprintf("%d:%s", len(entries), sum(b))
+}
+
+// asStreamed returns entries without the posts that streamed lacks, since an older release gave none.
+func asStreamed(entries, streamed []event) []event {
+	postless := map[string]bool{}
+	for _, e := range streamed {
+		postless[e.Position] = e.Post == ""
+	}
+	entries = slices.Clone(entries)
+	for i, e := range entries {
+		if postless[e.Position] {
+			entries[i].Post = ""
+		}
+	}
+	return entries
 }
 
 // A recorder appends events to a file, unbuffered, so that they outlive a kill of this program.
