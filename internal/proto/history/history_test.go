@@ -33,8 +33,8 @@ type actor struct {
 	past    history.Past
 	tops    []uint64
 	start   uint64
-	// listed counts the IDs that Awaited has returned.
-	listed int
+	// listed counts the IDs that Awaited has returned, and sent its frames.
+	listed, sent int
 	// A stubborn actor answers every search as one does that has no room for it.
 	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf bool
 }
@@ -141,6 +141,7 @@ func (p *play) run(limit time.Duration, stop func() bool) time.Duration {
 			}
 			a.GivenUp(a.givenUp())
 			for _, f := range a.out.Take() {
+				a.sent++
 				p.deliver(a, f)
 			}
 		}

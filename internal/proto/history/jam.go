@@ -13,18 +13,26 @@ import (
 const jamWait, drainWait = 10 * time.Second, 40 * time.Second
 
 // Streaming says that a bundle of a large channel's stream has come.
-func (h *History) Streaming(now mono.Time) { h.streamsUntil = now.Add(crossing) }
+func (h *History) Streaming(now mono.Time) {
+	h.streamsUntil = now.Add(crossing)
+	h.searcher.Ration(now)
+}
 
 type jam struct {
-	streamsUntil mono.Time
+	streamsUntil, jammedUntil mono.Time
 	// filled is true if a gap's ID has come since the last review. Until drainsUntil, that has lately happened in a jam.
 	filled      bool
 	drainsUntil mono.Time
+	// narrowed is true while the member searches for only a few gaps at once.
+	narrowed bool
 }
 
 // noteJam reports whether new gaps wait.
 func (h *History) noteJam(now mono.Time, peers []*mesh.Peer) bool {
 	jammed := jammed(peers)
+	if jammed {
+		h.jammedUntil = now.Add(overloadMemory)
+	}
 	if jammed && h.filled {
 		h.drainsUntil = now.Add(jamWait)
 	}

@@ -46,3 +46,36 @@ func TestMemberFarBehindAStreamDoesNoMoreWorkForMoreGaps(t *testing.T) {
 		t.Errorf("in a minute it went through %d IDs with 500 gaps, and %d with 4,000", few, many)
 	}
 }
+
+func TestSearchesInAJamKeepToABudgetAndReportNothingThatTheyCouldNotAsk(t *testing.T) {
+	waits := make([]wire.ID, 256)
+	for i := range waits {
+		waits[i].Height = uint64(20 + i)
+	}
+	p, a := newPlay(t, waits, make([]frame.Stance, 30)...)
+	for slot, peer := range a.peers {
+		*peer = *mesh.NewJammedPeer(slot, 50*time.Millisecond, 150*time.Millisecond)
+	}
+	p.run(40*time.Second, nil)
+	if a.sent > 4000 || len(a.Missing) > 0 {
+		t.Errorf("in 40 s it has sent %d frames, and reported %d IDs", a.sent, len(a.Missing))
+	}
+	if p.run(3*time.Minute, func() bool { return len(a.Missing) > 0 }); len(a.Missing) == 0 {
+		t.Error("no search ends while the jam lasts")
+	}
+	for slot, peer := range a.peers {
+		*peer = *mesh.NewPeer(slot, 50*time.Millisecond)
+	}
+	if p.run(3*time.Minute, func() bool { return len(a.Missing) == len(waits) }); len(a.Missing) < len(waits) {
+		t.Errorf("after the jam it has reported %d of %d", len(a.Missing), len(waits))
+	}
+}
+
+func TestRefusalsInAJamAddUpToNoReport(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.Unaware)
+	a.far[0].stubborn = true
+	*a.peers[0] = *mesh.NewJammedPeer(0, 50*time.Millisecond, 150*time.Millisecond)
+	if p.run(5*time.Minute, nil); len(a.Missing) > 0 {
+		t.Errorf("it has reported %v, though nobody could be asked", a.Missing)
+	}
+}

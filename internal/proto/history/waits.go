@@ -96,6 +96,8 @@ func (h *History) outrun(now mono.Time, id wire.ID) bool {
 func (h *History) countWaits(now mono.Time, jammed bool) {
 	step, trimmed := min(now.Sub(h.countedAt), longestStep), false
 	refused := slices.ContainsFunc(h.list, func(g *gap) bool { return g.finding.Refused })
+	// Refusals that come of congestion say nothing of the ID, and end with it. So they never add up to a report.
+	congested := h.searcher.Overloaded(now) || refused && now < h.jammedUntil
 	for _, g := range h.list {
 		f, w := &g.finding, &g.wait
 		if f.Claimed || f.Refused {
@@ -108,7 +110,9 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 		}
 		switch {
 		case f.Hindered || !f.Running && !g.missing && (refused || jammed && h.waitsForJam(now, g)):
-			w.Hindered += step
+			if w.Hindered < drainWait || !congested {
+				w.Hindered += step
+			}
 		case f.Claimed:
 			w.Hindered = 0
 		}
