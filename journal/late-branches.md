@@ -90,3 +90,8 @@ The brake had not seen that queue, because authors counted the parked branch as 
 
 **The packets' limit, by arithmetic.** After a tenth is cut off for 12 s, a spared member passes on 90 kB of riders in about 190 packets, serves 130 packets of history, and sends about 60 for new links.
 Spread evenly over the 5 s that the catch-up may take, that is 290 packets a second with the stream's 215. The target is 300, and we have 355 to 375.
+
+## A carrier that cannot reach the branch
+
+On `peak-cut-tenth-phones`, fresh seed 601, the ride began 5.5 s after the heal, and the run's p99 was 4,686 ms. The carrier had no neighbour that held the branch, though 30 authors a second told it what it lacked.
+It now dials one of those authors and compares logs with it. That alone gave 3,219 ms, because all its links were taken and no dial left. With an unused link closed first, it gives 829 ms.
