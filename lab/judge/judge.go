@@ -47,6 +47,8 @@ type Options struct {
 	Traced bool
 	// Asleep, unless nil, reports whether the driver has kept a phone from its links at a time, with no fault in the history.
 	Asleep func(phone int, at mono.Time) bool `json:"-"`
+	// Outcast, unless nil, reports whether a ban or a revocation may keep a phone from a channel at a time.
+	Outcast func(channel, phone int, at mono.Time) bool `json:"-"`
 }
 
 // Logs returns a node's whole log. It is called from many goroutines, and once for each round.

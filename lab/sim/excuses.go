@@ -29,7 +29,8 @@ func (r *run) judging() judge.Options {
 		c := r.members[phone].chaos
 		return c.sleepsOn(at) || c.sleepsOn(at.Add(-linkTime))
 	}
-	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{}), Asleep: asleep}
+	outcast := func(channel, phone int, at mono.Time) bool { return r.rooms[channel].isOutcast(r.members[phone], at) }
+	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{}), Asleep: asleep, Outcast: outcast}
 }
 
 // noteAcquaintance follows each change of status.
