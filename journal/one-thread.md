@@ -22,3 +22,5 @@ With one thread, a flood of packets could keep the app from running, since our s
 
 **The library** must not set its host's runtime. With eight threads and no slack, a reader takes 129-140 µs, against 132-141 at a80de10. So `frugal` is now public, and an app opts in with one call.
 Giving up the processor before each sync, by the runtime's private `entersyscallblock`, was tried again for this case. It gave 125-131, and nothing with one thread, so it was not kept.
+
+**Half of a80de10's CPU was not reached.** A reader takes 82-88 µs against 103-123. On `fifty`, cut to 25 s, three alternating pairs on the busy machine gave 149 / 154 / 162 at b8aff203, against 160 / 166 / 170.
