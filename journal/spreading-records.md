@@ -66,7 +66,8 @@ Simulated members now start with the list, in one shared copy. That is a shortcu
 | 2,000, 4103 | 377, 383 | 557, 559 |
 | 5,000, 4104 | 403, 383 | 549, 584 |
 
-The mean excess, 3.3%, is the grant's 8 bytes in each message, and one run in four passed 5%. Nearly all authors name the same invite, so a packed bundle now says "the same again" in one byte.
+The mean excess, 3.3%, is about the share of the grant's 8 bytes in a message, and two runs reached 5%. Nearly all authors name the same invite, so a packed bundle now says "the same again" in one byte.
+With that, 300 members and no faults take 600, 626 and 622 bytes against 606, 621 and 618. But seed 4104 at 5,000 still takes 587 against 561, with a p99 of 345 ms against 365. That 4.6% is not explained, and 20,000 were not run.
 
 Among ten authors a newcomer had looked as quick as in an open channel. Among 2,000 its median first read took 2.6 s against 2.0, since each bundle waits for the unluckiest of dozens of passes.
 With 500 running members at the peak, a list of 20,000, and 28 newcomers from now, the seconds until it had 20 messages were:
