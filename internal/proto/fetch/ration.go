@@ -14,9 +14,9 @@ import (
 // too, and asks those first. journal/crowds-that-return.md has the figures.
 
 const (
-	// halfRation is the bytes a second if half of the neighbours trail: four times the peak stream.
-	halfRation = 300_000
-	// For linking, the first second, it is a third of that, since the crowd's new links take more packets still.
+	// halfRation is the bytes a second if half of the neighbours trail: five times the peak stream.
+	halfRation = 350_000
+	// For linking, the first second, it is a fifth of that, since the crowd's new links take more packets still.
 	linking = time.Second
 	// No catch-up is drawn out beyond longestRationing.
 	longestRationing = 8 * time.Second
@@ -99,7 +99,7 @@ func (f *Fetcher) setRation(now mono.Time, peers []*mesh.Peer) {
 	case inJam:
 		r.rate = min(r.rate, halfRation) / 2
 	case now.Sub(r.beganAt) < linking:
-		r.rate /= 3
+		r.rate /= 5
 	default:
 		r.rate = max(r.rate, (r.spent+float64(f.View.Lacking())*f.typical)/longestRationing.Seconds())
 	}

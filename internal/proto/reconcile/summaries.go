@@ -221,9 +221,17 @@ func (s *Syncer) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary, als
 		e.held = nil
 		s.answer(now, from, got, also)
 	case got.Flags.Has(frame.SummaryAsks) && !crossed:
-		s.send(now, from, s.replyTo(got), 0)
+		s.send(now, from, s.replyTo(got), s.replyLinger(now, from))
 	}
 	s.due = min(s.due, s.next(now, from))
+}
+
+// replyLinger lets the reply to a greeting wait for a packet of the stream. This member's own greeting has just said as much.
+func (s *Syncer) replyLinger(now mono.Time, to *mesh.Peer) time.Duration {
+	if e := s.exchanges.At(to); s.following && now.Sub(e.sentAt) < to.RTT() && now.Sub(e.upAt) < 2*to.RTT() {
+		return 3 * to.RTT()
+	}
+	return 0
 }
 
 // AnswerHeld answers the neighbours that the member has finished noting.

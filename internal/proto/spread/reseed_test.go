@@ -3,6 +3,8 @@ package spread_test
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/frame"
 )
 
 func TestSeedsAreSentAgainUntilEnoughAreOutToRebuildTheBundle(t *testing.T) {
@@ -19,4 +21,22 @@ func TestSeedsAreSentAgainUntilEnoughAreOutToRebuildTheBundle(t *testing.T) {
 		r.expect("seeds to the silent", r.sum(r.peers[:dead], signed), (1+resends)*lost, (1+resends)*lost)
 		r.expect("seeds to the others", r.sum(r.peers[dead:], signed), out, out)
 	}
+}
+
+func TestSeedsAreNotSentAgainWhileTheirAcksKeepComing(t *testing.T) {
+	r := ready(t)
+	r.uplink(mbit)
+	r.reset()
+	for _, n := range r.neighbours {
+		n.mute = true
+	}
+	b := r.aligned(4 * bundleBytes)
+	r.Publish(r.now, b)
+	seeds := r.sum(r.peers, signed)
+	r.wait(rtt)
+	for index := range seeds {
+		r.Seeded(r.now, frame.Seeded{Prefix: b.ID.Prefix(), Index: uint8(index)})
+		r.wait(rtt / 8)
+	}
+	r.expect("seeds", r.sum(r.peers, signed), seeds, seeds)
 }
