@@ -42,11 +42,12 @@ Half of 300 restart, seeds 1 and 2. The wait is the worst second's p99 of the ot
 | No floods, and no ration | 904, 870 | 655, 589 | 4.1, 3.9 |
 | Lost: servers keep to 220 kB a second in all | 661, 711 | 753, 655 | 5.9, 6.0 |
 | Lost: to 320 kB a second | 710, 755 | 753, 622 | 5.3, 5.3 |
-| **Askers keep to 300 kB a second, and half of that at first** | 682, 706 | 458, 401 | 5.2, 5.2 |
+| Askers keep to 300 kB a second, and half of that at first | 682, 706 | 458, 401 | 5.2, 5.2 |
 | That, but members may leave the stream as before | 733, 762 | 458, 409 | 5.6, 5.2 |
 | That, but without asking the crowd's own members first and the crew last | 644, 680 | 442, 425 | 5.3, 5.2 |
 | That, but members that are behind are offered the stream as before (so they still are) | 686, 702 | 466, 425 | 5.1, 5.3 |
-| **A third of the ration at first** (seed 1) | 635 | 483 | 5.4 |
+| A third of the ration at first (seed 1) | 635 | 483 | 5.4 |
+| **350 kB a second, a fifth at first, and the reply to a greeting waits for a shared packet** (seed 1) | 573 | 540 | 5.4 |
 
 A server's cap pays for itself in refusals, 40 to 50 a second, and in stragglers that are then asked for as live gaps.
 The order of asking gains nothing here. When four in ten of 200 return after 30 s, it takes the catch-up's worst second from 646 to 550 packets, so it stays.
@@ -54,6 +55,24 @@ The order of asking gains nothing here. When four in ten of 200 return after 30 
 **One ration does not fit all crowds.** With a quarter gone, 280 kB a second gave 426 packets but took 5.5 s. It now goes by the share of neighbours that trail, which gives 464 and 3.9 s.
 
 **Charging each request at least 5 kB** cured the first round trip, and made a return of many short bundles take 83 s. The guess is now corrected by the first piece.
+
+## What real machines added
+
+With 2,500 real members and keepers, the return of half saturated the machines, at 1,100 packets a second from each of the others. The median wait was 19 s.
+Charging 0.6 ms a packet in the simulator, and counting packets by kind, showed three more faults:
+
+- Each new link had every unanswered neighbour told of the fleet again. That was 490 packets a second from each returning member, and is now 13.
+- A request that timed out was refunded, so in a jam the ration bounded nothing. It is now charged, and halved in a jam. The halving alone gained nothing in one simulated run.
+- A member that died early in a stream had not stored that its channel was large, and so flooded its messages at the restart.
+
+With those cures, the ration and that day's changes to elections, the same real run had 692 packets a second and a p99 of 1.3 to 2.9 s. Its slowest machines were left out, and its catch-up took 15 s.
+Giving rationed answers 0.4 s more patience gained nothing clear.
+
+## The old carrier comes back too
+
+At 1,600 members, a return of four in ten stalled the others for 3.5 to 4.5 s. At 200 to 500 it never did on our seeds. The old carrier had been offline with the crowd, and went on publishing for it.
+Their own stream flowed, so they took themselves for one side of a partition. A member of a crowd now counts as merging only if it is synced. On that seed the median from publishing to delivery fell to 0.2-0.3 s.
+This probably also explains an earlier catch-up of 32 s, which we did not see again: its seed took 10.8 s before any of these changes.
 
 ## What is left
 

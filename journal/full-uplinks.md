@@ -53,6 +53,9 @@ These runs have the burst and the kills, and no partition. Each figure is the ge
 
 Before the burst, the median, 90th and 99th percentile of uplink use go from 30, 65 and 91% to 37, 51 and 68%. The fullest had been relays of rare colours. The mean upload rises by 4%.
 
+**A full carrier sent every bundle twice.** Its seeds waited 340 ms behind the last bundle's reseeds, so their acks were late in turn. On 2.5 Mbit/s it published 55 kB a second.
+A reseed now waits while acks keep coming. That took drawn world 7104 from 3,727 to 1,970 ms. Other seeds of it did not change, and six of the burst went from 2,321 to 2,519, nearly all through one seed.
+
 **A stream at 1.5 to 2 times the peak rate** was worse off than a heavier one: relays stayed at their allowance until a slow average called it heavy. When a crowd's backlog was published, the median wait stood at 600 to 850 ms for seven seconds.
 A queue now lifts the allowance from 1.3 times the planned rate. The median of that one run was then 240 to 340 ms.
 

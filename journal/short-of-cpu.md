@@ -39,3 +39,7 @@ The carrier is worst off, since all hand-overs and most pings end there. It publ
 | That, and fewer pings and summaries | None, after 140 s. Seed 2 lacks 16,000. |
 
 None was kept, since not even the oracle settles every seed. A cure would have to bound the packets that a node is sent, as the scheduler bounds the bytes that it sends.
+
+**Why a jammed node keeps sending.** Its limits are in bytes, and the controller takes back a cut that does not shorten the delay, which is the case when receivers lack CPU.
+With 40 members flooding 300 messages a second at 0.7 ms a packet, offers in place of pushes on jammed links, longer waits for shared packets and fewer echoes took the p99 from 6.5 to 5.0 s in one run.
+The packets stayed at 720 a second, since requests and answers took the place of pushes. We did not keep that either.

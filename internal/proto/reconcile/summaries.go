@@ -82,6 +82,8 @@ type Syncer struct {
 	rounds
 	// Bytes counts the frames that it has queued.
 	Bytes uint64
+	// Crowded is set by the caller in a large, busy channel, where many links may come up at once.
+	Crowded bool
 
 	out       pace.Sender
 	member    Member
@@ -228,7 +230,7 @@ func (s *Syncer) Receive(now mono.Time, from *mesh.Peer, got *frame.Summary, als
 
 // replyLinger lets the reply to a greeting wait for a packet of the stream. This member's own greeting has just said as much.
 func (s *Syncer) replyLinger(now mono.Time, to *mesh.Peer) time.Duration {
-	if e := s.exchanges.At(to); s.following && now.Sub(e.sentAt) < to.RTT() && now.Sub(e.upAt) < 2*to.RTT() {
+	if e := s.exchanges.At(to); s.Crowded && s.following && now.Sub(e.sentAt) < to.RTT() && now.Sub(e.upAt) < 2*to.RTT() {
 		return 3 * to.RTT()
 	}
 	return 0
