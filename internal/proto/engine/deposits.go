@@ -2,7 +2,9 @@ package engine
 
 import (
 	"slices"
+	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -12,13 +14,32 @@ import (
 // In a busy channel a keeper hands its visitors' messages to the crew, and logs them when they come back in a bundle.
 // Spread alone, each would cost every member a flood, and stand in the log as low as its sleeping author had got.
 
-// maxPassedOn is how many messages of one deposit go that way.
-const maxPassedOn = 8
+const (
+	// maxPassedOn is how many messages of one deposit go that way.
+	maxPassedOn = 8
+	// manyDeposits a second make a channel busy, though its stream has stalled.
+	manyDeposits = 25
+	// With no crew, or if that is slow, the keeper packs them itself after packWait for each seat up to its own. By then
+	// an earlier seat has mostly done so. Up to maxUnpacked wait, and visitors bring the rest again.
+	packWait, maxUnpacked = 100 * time.Millisecond, 4096
+)
+
+// packing holds the messages that a keeper is to pack at packAt, each after those that it cites.
+type packing struct {
+	unpacked   []*wire.Bundle
+	packAt     mono.Time
+	depositors flow.Meter
+}
 
 func (v *visited) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool)) {
 	c := (*Channel)(v)
 	c.verify(raws, func(now mono.Time, bundles []*wire.Bundle) {
-		handed := patient && c.handToCrew(from, bundles)
+		handed := c.worthPacking(from, bundles)
+		if e := c.election; handed && patient && e.Roster().Staffed() && e.Working(now) {
+			c.handToCrew(bundles)
+		} else if handed {
+			c.planPacking(bundles)
+		}
 		for i := 0; i < len(bundles) && !handed; i++ {
 			c.arrivedByVisit(from, bundles[i])
 		}
@@ -26,10 +47,13 @@ func (v *visited) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done f
 	})
 }
 
-// handToCrew sends one copy, since the other two keepers do the same. It reports whether it has.
-func (c *Channel) handToCrew(from wire.Key, messages []*wire.Bundle) bool {
-	now, e := c.now(), c.election
-	if len(messages) == 0 || len(messages) > maxPassedOn || !e.Roster().Staffed() || !e.Busy(now) || !e.Working(now) || c.cutting {
+// worthPacking also charges the messages to their author, if it is true.
+func (c *Channel) worthPacking(from wire.Key, messages []*wire.Bundle) bool {
+	now := c.now()
+	if len(messages) == 0 || len(messages) > maxPassedOn || c.cutting || c.node.config.NoCarriers {
+		return false
+	}
+	if c.depositors.Add(now, time.Second, 1); !c.election.Busy(now) && c.depositors.Rate(now, time.Second) < manyDeposits {
 		return false
 	}
 	for i, b := range messages {
@@ -41,6 +65,12 @@ func (c *Channel) handToCrew(from wire.Key, messages []*wire.Bundle) bool {
 	for _, b := range messages {
 		c.authors.Charge(now, b)
 	}
+	return true
+}
+
+// handToCrew sends one copy, since the other two keepers do the same.
+func (c *Channel) handToCrew(messages []*wire.Bundle) {
+	now, e := c.now(), c.election
 	for _, to := range c.owned.trusted(e.Routes())[:2] { // the carrier and its standby
 		for _, b := range messages {
 			if to.Self && c.pool != nil {
@@ -52,5 +82,35 @@ func (c *Channel) handToCrew(from wire.Key, messages []*wire.Bundle) bool {
 			}
 		}
 	}
-	return true
+}
+
+func (c *Channel) planPacking(messages []*wire.Bundle) {
+	if len(c.unpacked) == 0 {
+		c.packAt = c.now().Add(packWait * time.Duration(1+(*pushed)(c).seatOf(c.node.Key())))
+	}
+	if len(c.unpacked) < maxUnpacked {
+		c.unpacked = append(c.unpacked, messages...)
+	}
+}
+
+// packDeposits publishes as many as one bundle holds.
+func (c *Channel) packDeposits() {
+	if c.packAt = c.now().Add(packWait / 4); c.chain.Syncing(c.now()) {
+		return
+	}
+	var messages []*wire.Bundle
+	taken := map[wire.ID]bool{}
+	for bytes, cites := 0, 0; len(c.unpacked) > 0; c.unpacked = c.unpacked[1:] {
+		b := c.unpacked[0]
+		if taken[b.ID] || c.store.Has(b.ID) {
+			continue
+		}
+		if bytes, cites = bytes+len(b.Raw), cites+1+len(b.Cites); bytes > wire.MaxText/2 || cites > wire.MaxMessages {
+			break
+		}
+		messages, taken[b.ID] = append(messages, b), true
+	}
+	if len(messages) > 0 && c.publishPacked(c.chain.Pack(c.now(), nil, messages), 0) == nil || len(c.unpacked) == 0 {
+		c.unpacked = nil
+	}
 }

@@ -32,6 +32,7 @@ type visiting struct {
 	attaching
 	securing
 	pushing
+	packing
 	desk   *visit.Desk // on a keeper, once a visitor has come
 	growth flow.Meter
 	// recoverers holds a keeper's neighbours that last said that they are recovering.
@@ -104,6 +105,9 @@ func (c *Channel) visitingDeadline() mono.Time {
 	if c.desk != nil {
 		due = min(due, c.desk.Deadline())
 	}
+	if len(c.unpacked) > 0 {
+		due = min(due, c.packAt)
+	}
 	if c.pusher != nil {
 		due = min(due, c.pusher.Deadline())
 	}
@@ -123,6 +127,9 @@ func (c *Channel) tickVisiting() {
 		c.desk.Tick(now)
 	} else if c.desk != nil {
 		c.desk.TellWatchers(now)
+	}
+	if len(c.unpacked) > 0 && c.packAt <= now {
+		c.packDeposits()
 	}
 	if c.pusher != nil && c.pusher.Deadline() <= now {
 		c.pusher.Tick(now)

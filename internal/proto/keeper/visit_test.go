@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
@@ -38,6 +39,28 @@ func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
 	}
 	if nap() > 0 {
 		t.Error("Bob is still summoned")
+	}
+}
+
+func TestKeepersWithNoCrewPackWhatACrowdOfVisitorsWrites(t *testing.T) {
+	w := newWorld(t)
+	var crowd []member
+	for range 60 {
+		crowd = append(crowd, w.attached(1))
+		w.run(4 * time.Second)
+		crowd[len(crowd)-1].phone.Sleep(w.now)
+	}
+	var ids []wire.ID
+	for _, m := range crowd {
+		m.phone.Wake(w.now)
+		ids = append(ids, m.send("all at once"))
+	}
+	w.run(time.Second)
+	heads := w.keepers[0].Channel(secret(1).Channel()).Status().Heads
+	for i, m := range crowd {
+		if !m.Kept(ids[i]) || heads > len(crowd)/2 {
+			t.Fatalf("message %d is kept: %v, and the log has %d heads", i, m.Kept(ids[i]), heads)
+		}
 	}
 }
 

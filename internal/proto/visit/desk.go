@@ -38,7 +38,7 @@ type Shelf interface {
 	Summons() Summons
 	// StoresRecords reports whether some that change a verdict have yet to reach the disk.
 	StoresRecords() bool
-	// TakeDeposit is Take. If the visitor is patient, it may hand the messages to a carrier instead.
+	// TakeDeposit is Take. It may hand the messages on to be packed instead: to a carrier, only if the visitor is patient.
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	// RefusesDeposit returns why the channel takes no more, or 0.
 	RefusesDeposit() fleet.Refusal
@@ -68,6 +68,8 @@ type Desk struct {
 	watched  []wire.ID
 	summons  uint64
 	deposits []waiter
+	gaps     []wire.ID
+	gapsAt   mono.Time
 	due      mono.Time
 
 	referring
@@ -254,7 +256,9 @@ func (d *Desk) deposit(request session.Request, r *wire.Reader) fleet.Refusal {
 		}
 	}
 	d.shelf.TakeDeposit(request.From(), raws, wait > 0, func(now mono.Time, handed bool) {
-		if request.Body = nil; len(raws) > 0 && !handed {
+		if request.Body = nil; handed {
+			wait = otherWay
+		} else if len(raws) > 0 {
 			wait = 0
 		}
 		if w := (waiter{request, now.Add(wait), id}); !d.settle(now, w, len(d.deposits) == maxWaiting) {
@@ -276,13 +280,21 @@ func (d *Desk) settle(now mono.Time, w waiter, must bool) bool {
 		d.due = min(d.due, w.until)
 		return false
 	case d.shelf.Holds(w.id):
-		c.lacks = d.shelf.Gaps()
-		c.lacks = c.lacks[max(0, len(c.lacks)-maxNamed):]
+		c.lacks = d.highestGaps(now)
 	default:
 		c.lacks = []wire.ID{w.id}
 	}
 	d.answer(w.Request, c.append(nil))
 	return true
+}
+
+// highestGaps reuses a long list for a while, since each of many deposits would have it sorted again.
+func (d *Desk) highestGaps(now mono.Time) []wire.ID {
+	if len(d.gaps) < maxNamed || now.Sub(d.gapsAt) > checkEvery {
+		gaps := d.shelf.Gaps()
+		d.gaps, d.gapsAt = slices.Clone(gaps[max(0, len(gaps)-maxNamed):]), now
+	}
+	return d.gaps
 }
 
 // Deadline returns when Tick is next due.

@@ -39,7 +39,7 @@ type round struct {
 	number Round
 	// urgent is true if a call of Sync, or a wake, has asked for it.
 	urgent bool
-	// heads holds those of each keeper that the log on disk lacks.
+	// heads holds those of each keeper, up to the highest that the log on disk lacks.
 	heads   [fleet.Seats][]wire.ID
 	records records
 }
@@ -114,7 +114,9 @@ func (v *Visitor) tickLooks(now mono.Time) {
 func (v *Visitor) endLooks(now mono.Time) {
 	for i, r := range slices.Backward(v.rounds) {
 		for seat := range r.heads {
-			r.heads[seat] = slices.DeleteFunc(r.heads[seat], v.member.Settled)
+			for heads := &r.heads[seat]; len(*heads) > 0 && v.member.Settled((*heads)[len(*heads)-1]); {
+				*heads = (*heads)[:len(*heads)-1]
+			}
 		}
 		a, b, ok := r.agreed(func(seat int) bool { return len(r.heads[seat]) == 0 && r.records[seat] == 0 })
 		if !ok {

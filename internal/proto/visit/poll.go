@@ -69,15 +69,19 @@ func (p *poll) refusal() (r fleet.Refusal) {
 	return r
 }
 
-// judge finds out whether the poll is stuck.
-func (p *poll) judge(now mono.Time, g *guest) {
-	willing := 0
+// willing counts the keepers that answer, and do not refuse for good.
+func (p *poll) willing(g *guest) (willing int) {
 	for seat, v := range p.voters {
 		if passing(v.refusal) && !g.failing(seat) {
 			willing++
 		}
 	}
-	if p.stuck = p.stuck || willing < fleet.Quorum || now.Sub(p.since) >= patience; !p.stuck {
+	return willing
+}
+
+// judge finds out whether the poll is stuck.
+func (p *poll) judge(now mono.Time, g *guest) {
+	if p.stuck = p.stuck || p.willing(g) < fleet.Quorum || now.Sub(p.since) >= patience; !p.stuck {
 		g.tickBy(now.Add(checkEvery))
 	}
 }

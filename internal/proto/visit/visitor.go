@@ -160,7 +160,7 @@ func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Visitor) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake, v.pressing, v.shunsFirst, v.summoned = true, true, false, false
+		v.awake, v.pressing, v.shunsFirst, v.summoned, v.streams = true, true, false, false, false
 		v.hangUp(now)
 		v.Changed(now)
 	}
@@ -213,7 +213,11 @@ func (v *Visitor) Progress() Progress {
 }
 
 // Stuck reports whether the keepers do not serve for now, so that the member needs the mesh.
-func (v *Visitor) Stuck() bool { return v.LooksInVain() || v.deposit != nil && v.deposit.stuck }
+// In a busy channel, keepers that are only slow are no reason: the mesh is then overloaded too, and a crowd of members that are behind would jam it.
+func (v *Visitor) Stuck() bool {
+	stuck := func(p *poll) bool { return p.stuck && (!v.streams || p.willing(&v.guest) < fleet.Quorum) }
+	return len(v.rounds) > 0 && stuck(&v.rounds[0].poll) || v.deposit != nil && stuck(&v.deposit.poll)
+}
 
 // Summoned reports whether other members need this one in the mesh.
 func (v *Visitor) Summoned() bool { return v.summoned }
