@@ -6,7 +6,7 @@ Small runs failed already. At 400 members the p99 wait was 8.0 s, with the keepe
 There were three causes, each with its own cure.
 
 1. **A keeper spread each visitor's message alone.** Such a message is as low as its author's log, so it is a head that a later message must cite, and a fetch by height cannot share thousands of them out.
-   Now the keeper hands it to the crew, and logs it when it comes back. It keeps no state for that: if the crew fails, the visitor deposits again after 500 ms, and that copy is logged at once.
+   Now the keeper hands it to the crew, and logs it when it comes back. It keeps no state for that: if the crew fails, the visitor deposits again after 500 ms.
 2. **Only keepers sent backlogs.** Now a keeper has an allowance, and beyond it introduces visitors to helpers.
 3. **A watch is a poor way to follow a stream.** Each answer waits for its lost segments before the next is asked for. With idle keepers, visitors had a p50 of 640 to 780 ms where the mesh had 160. Now a visitor joins the mesh once it has caught up.
 
@@ -38,3 +38,18 @@ Cure 1 by itself shows where the keepers are never busy. At 200 members and 300 
 
 We had expected that 170 joins a second would ruin the mesh, and had designed a watch at a helper, with erasure coding. The one-line trial of joining made that needless.
 A burst alone must not count as a stream, or a pasted announcement would send all whom it wakes into the mesh.
+
+## When the crew is slow
+
+On overloaded real machines the carrier's bundles came late, every deposit fell back to being spread alone by three keepers, and the channel never recovered from its thousands of heads.
+So a keeper now packs those messages itself, 100 ms after the seat before it. A visitor of a busy channel stays with keepers that are only slow, and joins the mesh only once its message is kept.
+
+| Simulated, all three changes together | Before | After |
+| --- | --- | --- |
+| 200 members, 300 messages a second: p99 wait on two seeds | 440 and 604 ms | 407 and 493 ms |
+| 300 members with 600 µs a packet, and keepers with 200: p99 wait | 24.3 s | 22.7 s |
+| The worst of its three wakes | 7.3 s | 18.6 s |
+| 200 members with 4 ms a packet: pairs still out 35 s after the load | 40,466 | 32,662 |
+
+So this removes one source of heads, and does not cure the collapse. In the last row a phone cannot handle the mesh's packets at all. Holding its own messages back for its first second in the mesh gave 35,082, and was not kept.
+Not tried: leaving such a phone on its watch, which takes far fewer packets, for as long as the keepers are not busy.
