@@ -78,3 +78,5 @@ This probably also explains an earlier catch-up of 32 s, which we did not see ag
 
 In the first second, about 280 packets are the stream's and 260 the new links': summaries 60, handshakes 57, orders 46, and pings, rosters, listings and walks.
 So a second with no history at all has about 550.
+
+On two fresh seeds at 500 members, the return took 581 and 682 packets a second (target 600), and the catch-up 12.2 and 12.4 s (10). So the ration costs the crowd some time.

@@ -62,3 +62,13 @@ Swapping only signed pieces would close that, for about one more round trip. We 
 
 In the trace of one run, the standby's first bundle leaves 0.12 s after the deaths. Three bundles show the silence, a timeout confirms it, and a round trip swaps: about 0.45 s. With the steady p99 of 0.36 s, that is 0.8 to 0.9 s.
 To do better, links would have to be watched all the time, or parity sent for deaths that have not happened.
+
+## On seeds that we had not tuned on
+
+These are simulated, with 1,600 members and all the cures. Packets leave out the run's first second, in which the cold start alone takes about 615.
+
+| | Seeds | Worst p99 of the spared, ms (target) | Their packets a second | Catch-up, s |
+| --- | --- | --- | --- | --- |
+| `peak-kill-half` | 941 | 2,031 (2,000) | 603 (600) | 5.5 (6) |
+| `peak-kill-quarter` | 941 | 1,507 (1,500) | 425 (450) | 3.9 (4) |
+| `peak-churn` | 941, 942 | 1,114, 573 (1,000) | 552, 512 (400) | 5.8, 5.7 (6) |

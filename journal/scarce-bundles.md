@@ -32,3 +32,8 @@ We did not run the fourth cure without them.
 
 **Our wrong guess** was that reseeding into a full queue is waste. Holding it back was the worst change of all. Probably the queue keeps a weak carrier from publishing more.
 Asking the citing publisher at once, and offering late bundles that are not relayed, gained nothing that showed.
+
+## What is left
+
+The whole of `market`, with its faults, has a p99 of 4,375, 11,305 and 2,384 ms on seeds 941 to 943, against a target of 1,800.
+On the worst, the carrier is killed a second after a heal. All adopt the small side's carrier, to which authors hand very little for 7 s. We have not found why.
