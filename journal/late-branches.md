@@ -95,3 +95,16 @@ Spread evenly over the 5 s that the catch-up may take, that is 290 packets a sec
 
 On `peak-cut-tenth-phones`, fresh seed 601, the ride began 5.5 s after the heal, and the run's p99 was 4,686 ms. The carrier had no neighbour that held the branch, though 30 authors a second told it what it lacked.
 It now dials one of those authors and compares logs with it. That alone gave 3,219 ms, because all its links were taken and no dial left. With an unused link closed first, it gives 829 ms.
+
+## On fresh seeds
+
+At 1,600 members, or 400 for the long cuts, whose first two seconds are left out. Bold meets the target. Seed 601 of the second row found the fault above, so it is not fresh.
+
+| Worst spared p99 ms / packets / catch-up s | Target | Seed 601 | Seed 602 |
+| --- | --- | --- | --- |
+| peak-cut-tenth | 550 / 300 / 5 | **467** / 327 / **3.4** | **541** / 318 / **4.8** |
+| peak-cut-tenth-phones | 800 / 320 / 6 | **655** / 333 / **5.2** | **524** / **312** / 6.1 |
+| peak-cut-tenth-long | 550 / 400 / 10 | 754 / 567 / **4.2** | not run |
+| peak-cut-half | 750 / 500 / 6 | 967 / 850 / **4.5** | 885 / 852 / **4.4** |
+| peak-cut-half-long | 1000 / 600 / 15 | **786** / 1331 / **11.8** | not run |
+| peak-flap | 600 / 320 / 4 | 655 / 341 / **3.0** | **475** / **312** / 4.3 |

@@ -10,7 +10,7 @@
 
 ## It came back
 
-The case went on failing in about 2 of 5 runs (real), with gaps at only some of the members. Six traced real runs did not show the fault, so the two causes below were found in the simulator.
+The case went on failing in about 2 of 5 runs (real), with gaps at only some of the members. Of six traced real runs, four passed and two did not reach the setting, so the two causes below were found in the simulator.
 
 - **The first receipt lets the carrier trim.** The member that gave it had fetched the old cites, but did not serve them all: not those that came as history, not a message inside one, and only 16. It now serves all three.
 - **The carrier may have trimmed a cite before it packs it,** if the author lags by more than the limit. No rule for the carrier can mend that. So a reader no longer waits for the deps of a packed message that it has had, as was already so for a lone one. Most cites of such a bundle are of that kind.
