@@ -96,3 +96,14 @@ An event was the wrong form for the rule. Now the name carries its seat, so anyb
 - A rolled-back volume beside a second lost disk is not noticed. A plain copy of a folder is, by its time of birth.
 - A keeper's address is an IP address. A phone whose list has no address left needs a new pass, or a neighbour with the new list.
 - The operator's key cannot be replaced.
+
+## Fresh seeds
+
+21,900 fresh seeds of `fuzz --keepers` ran on seven successive builds, and four failed. No one build ran more than 4,000.
+
+| Seed | Cause |
+| --- | --- |
+| 551415 | The product's: a keeper needed a link to pass a gap, and its sibling had all the links that it wanted. It now dials like a member that needs that very one. |
+| 500193 | The judge's: a keeper started and was wiped in the same microsecond, and still counted as a holder. |
+| 510720 | The simulator's: a newcomer was wiped before the judge heard what it could go without. |
+| 572944 | The simulator's: a second device was copied with unsynced sends, which the original then lost and sent again. Readers marked the second try as a repeat, but both had one number. |

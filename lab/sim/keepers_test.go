@@ -36,6 +36,7 @@ func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 		500193: "a keeper is wiped in the instant of its start",
 		510720: "a member from now finds its start, ends a Sync and is wiped within one window",
 		551415: "a keeper can pass a gap only on a link to a sibling that is full",
+		572944: "a second device is copied from a folder that then loses its unsynced sends",
 		400122: "there is no introducer, and every keeper that the pass names is replaced",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
