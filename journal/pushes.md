@@ -31,3 +31,8 @@ The price falls on an app that only shows notifications: three repeats each time
 | The acting keeper had missed a subscription, swept, merged it, and told its siblings that all was pushed | A new target is owed the newest message since its date. One that is merged gets a minute's doubt, since the date is the device's. |
 | A reminder or a retry repeated a text that had been redacted since | Each post asks for the message's verdict again. |
 | After 1 s a keeper pushed what was not yet kept. The phone synced with the other two, and its look ended the reminders. | Such a push covers nothing, and is made again once a sibling has the message. Never pushing early would leave phones with no pushes while two keepers are down. |
+
+Two more came from keepers that had just started. One pushed old messages by its old table, so it now waits up to 20 s for a sibling's. And in an owned channel, five of six subscribers once got no push while a keeper refilled.
+A keeper that lacked their joins would skip them and tell its siblings that all was pushed, so it no longer says that. We inferred that cause, and could not repeat the run.
+
+At full size `pockets` had 3 `unpushed` verdicts (simulated, seed 202). The one that we read was a sleep that began 67 s after the message, past the last reminder.

@@ -229,7 +229,7 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	switch _, acts := p.channel.Seat(); {
 	case slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
 		at = lacking
-	case !alike || p.pause >= stepIn: // the gateway may be out of only this keeper's reach
+	case !alike || p.partial || p.pause >= stepIn: // the gateway may be out of only this keeper's reach
 	case done && p.pending == 0:
 		at = pushed
 	case done || acts:

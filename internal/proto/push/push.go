@@ -90,8 +90,9 @@ type Channel interface {
 	Newest(after, upTo uint64) []Entry
 	// Shows is false for a message that has since become void or been redacted.
 	Shows(m *wire.Message) bool
-	// Serves is false for a key that is banned.
+	// Serves is false for a key that is banned, or whose join the keeper has yet to get. Knows is false for the latter.
 	Serves(device wire.Key) bool
+	Knows(device wire.Key) bool
 	// Seat returns this keeper's seat, or -1, and whether it is the first that is alive.
 	Seat() (seat int, acts bool)
 	// Ask calls the keeper in another seat, which answers by Pusher.Confer. Done gets nil if it refuses.

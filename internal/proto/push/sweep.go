@@ -54,6 +54,8 @@ type sweeping struct {
 	// Pushes wait in the queue, or for watcherWait among the deferred. Pending counts those, and the ones on their way.
 	queue, deferred []*subscriber
 	pending         int
+	// partial is true if the last sweep has left out a device that the keeper does not know. A sibling then pushes too.
+	partial bool
 	// awaited holds the pushes that may have to be repeated, oldest first.
 	awaited []reminder
 	// inLine is true while it waits for its turn at the sender.
@@ -97,7 +99,7 @@ func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 	if len(news) == 0 {
 		return
 	}
-	p.notices, p.sweptAt, p.resumeAt = news, now, now
+	p.notices, p.sweptAt, p.resumeAt, p.partial = news, now, now, false
 	p.table.expire(p.channel.Wall())
 	for _, row := range p.table.rows {
 		if row.queued || row.Endpoint == "" {
@@ -188,6 +190,7 @@ func (p *Pusher) postNext() bool {
 	p.queue = p.queue[1:]
 	n := p.owed(row)
 	if n == nil {
+		p.partial = p.partial || row.Endpoint != "" && !p.channel.Knows(row.Device)
 		p.finish(row)
 		return false
 	}
