@@ -106,4 +106,4 @@ An event was the wrong form for the rule. Now the name carries its seat, so anyb
 | 551415 | The product's: a keeper needed a link to pass a gap, and its sibling had all the links that it wanted. It now dials like a member that needs that very one. |
 | 500193 | The judge's: a keeper started and was wiped in the same microsecond, and still counted as a holder. |
 | 510720 | The simulator's: a newcomer was wiped before the judge heard what it could go without. |
-| 572944 | The simulator's: a second device was copied with unsynced sends, which the original then lost and sent again. Readers marked the second try as a repeat, but both had one number. |
+| 572944 | The simulator's: a second device was copied with unsynced sends, which the original then lost and sent again. Readers marked the second try as a repeat, but both had one number. **Open**, as an expected failure. Copying only what is synced made it pass, but drew less, and was taken back. |

@@ -214,10 +214,6 @@ func (c *chaos) becomeSecondDevice() {
 			return nil
 		}
 		m.disk = first.disk.Clone()
-		// A send that only the copy saved would make the twin's repetition of it a second try, under the number of the first.
-		if slices.ContainsFunc(first.unacked, func(s sending) bool { return !s.returned }) {
-			m.disk.PowerLoss(nil)
-		}
 		m.disk.SetFull(false)
 		c.markRestored(m.disk)
 		for i := range m.seats {
