@@ -49,7 +49,7 @@ class Check:
                 yield "PUSH TO AN ENDED SUBSCRIPTION", where
             if any(a["out"] < s["t0"] for a in self.bans(p)):
                 yield "PUSH TO A BANNED KEY", where
-            if m and any(a["out"] < p["t"] - IN_FLIGHT for a in self.acts[s["post"]]):
+            if m and any(a["out"] < p["taken_at"] - IN_FLIGHT for a in self.acts[s["post"]]):
                 yield "REDACTED TEXT PUSHED", where
         yield from (("SUBSCRIPTION REFUSED", f"{self.where(s, s['t0'], s['t1'])} {s['reply']}") for s in self.r["subscriptions"] if s.get("status", 204) != 204 and not self.bans(s))
 

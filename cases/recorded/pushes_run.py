@@ -18,7 +18,7 @@ class Phone(App):
 
     def pushed(self, endpoint: int, text: bytes) -> None:
         t, (status, reply) = now(), self.run.opener.call("POST", "/v1/push", text)
-        self.note("pushes", t=t, endpoint=endpoint, status=status, **reply)
+        self.note("pushes", t=t, taken_at=self.endpoints[endpoint].taken_at, endpoint=endpoint, status=status, **reply)
         if status == 200 and not self.lazy and reply["channel"] not in self.due:
             self.due.add(reply["channel"]), self.jobs.put((self.fetch, reply["channel"]))
 
