@@ -10,7 +10,7 @@ from ntfy import Gateway, subscribe
 def case(net):
     gateway, fleet, ann, bob, pushes = Gateway(net), Fleet(net, "--push-gateway", Gateway.url), Node(net).start(), Node(net).start(), {}
     for keeper, sibling in zip(fleet.keepers, fleet.keepers[1:] + fleet.keepers):
-        net.loss(0), pushes.clear(), bob.ok("POST", "/v1/node/wake")
+        net.loss(0), pushes.clear(), bob.ok("POST", "/v1/node/wake"), ann.ok("POST", "/v1/node/wake")
         for _ in range(20):
             fleet.attach(ann.create(owner_key=os.urandom(32).hex())), bob.join(ann).ok("POST", "/sync?by=keepers")
             pushes[ann.channel] = subscribe(gateway, bob)
