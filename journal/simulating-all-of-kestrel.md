@@ -49,3 +49,10 @@ The closed links were found by walking each phone with `reflect`, through the sp
 | Keep simulated disks in a real file | A fifth of the heap at most, and the run would depend on the machine's disk |
 
 What is left is flat. No site has 9% of the heap, and no function 4% of the time.
+
+## At full size
+
+`kestrel-asleep.toml` at b25df855, on seed 70913, with a limit of 90 GB: the warm-up took 15,200 CPU s, and had 60 GB live at most. A fortieth of it had
+predicted 12,000 s and 65 GB. Once all had joined, the run kept only about ten cores busy. I did not trace that, and suspect the introducers and keepers, which run while the phones wait.
+
+`kestrel.toml` was not run at full size. A fortieth of it, shortly before the last of these changes, predicts 41,000 CPU s and 82 GB live, so it probably still misses the aim.
