@@ -26,11 +26,13 @@ With `plant`, the checkers caught all 11 and all 16 kinds of planted fault. At f
 
 ## Finds
 
-All are fixed, and each fix was checked with its case in `cases/bugs`.
+The 49 runs had 116,392 sends, 1,870,518 reads, 27,367 pushes, 18,897 syncs and 3,867 faults, a split counting once for each member. None lost a kept message, or broke the promises of once and in order.
+
+These are fixed. Each fix was checked, with its case in `cases/bugs` if it has one.
 
 | What happened | Found by | Case |
 | --- | --- | --- |
-| In an owned channel keepers never copied subscriptions. Each push came thrice, and none once all three had been wiped in turn. | Seed 312: 315 of 593 never came | `owned_subscriptions_are_not_copied` |
+| In an owned channel keepers never copied subscriptions. Each push came thrice, and none once all three had been wiped in turn. | Seed 312: 315 of 593 did not come in 45 s | `owned_subscriptions_are_not_copied` |
 | The keeper that pushes missed a new subscription, and its first message was never pushed | Seed 311 | `new_subscriber_is_not_pushed` |
 | A push came before its message was kept. The phone synced without it, and got no other. | Seed 315: 3 of 1,575 | `early_push_is_never_fetched` |
 | A restarted keeper pushed old messages to subscriptions that had ended | Seed 317 | `returning_keeper_pushes_to_ended` |
@@ -44,7 +46,27 @@ All are fixed, and each fix was checked with its case in `cases/bugs`.
 
 Seed 304 passed, since the checker only counts an app that gives up a recovery. So read the findings in lower case too.
 
+These are not closed:
+
+| What happened | State |
+| --- | --- |
+| With no introducer, a newcomer without UDP cannot reach the keepers, and its status says `udp` | Open: `office_newcomer_finds_no_keeper` |
+| In an owned channel, a push was lost while one keeper refilled and another restarted | Probably fixed by 5fbb1d1. Before it, seed 403 showed it in both runs, and `refilling_keeper_skips_push` in one of two. After it, in neither one run of the seed nor six of the case. |
+| A push went to the old endpoint 0.5 s after a change of subscription, and to the new one 0.1 s later | Seed 403, once. No case. |
+| A sleeping node with no introducer created an owned channel and attached keepers. Its invite then led nowhere in 10 s. | A script, on two builds. Not traced, and no case. |
+| A muted writer was told "kept" for a void message; a banned phone with an old list got 504 in place of 403 (seed 316) | Seen once each, early in the day. Not tried again. |
+
 Two prices are as the manual says. A restored phone that wakes only briefly, among others that do, could not send for over 100 s (seed 329). And at 10% loss, a wake in a busy channel took 3.1 s through a tunnel and 0.6 s outside, at the median (seed 331).
+
+## The last code
+
+| Commit | Seeds | Sends | Reads | Pushes | Syncs | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| e185160 | 401-406, with 403 twice | 15,280 | 170,085 | 5,122 | 2,816 | 403 lost pushes; the others pass |
+| 149d07d | 411-413 | 2,502 | 22,493 | 1,065 | 967 | All pass |
+| df1cfa7, which adds only the fix for that | 403 | 188 | | 1,012 | 639 | None lost. It fails for the one push to an old endpoint. |
+
+Seed 403 is `pushes_run.py` with `keepers=3,owned,wipe,rollback,replace,churn,gateway,kgap=25,channels=20,secs=120`.
 
 ## Cases that no longer reached their setting
 
@@ -64,12 +86,21 @@ With only those checks of the setting taken out, and the journal left live, all 
 | `TestLibraryImportsNothingHeavy` allows `net/http` and TLS | Looser, as tunnels require. It is no fault test. |
 | `TestLossCostsLittleTime`, the drained keeper, the pushes' `expect`, drawn owned seeds | Stricter: the earlier bounds are back, or excuses are gone |
 | Expected failures that became ordinary tests; the seats' interleavings; counts of dormant links, pieces and ports; the journal's marker; a click by script | As strict |
-| The simulator's findings follow backups; a confirmation that was trimmed unread; a copy survives by order too | As strict: each mends the record, and widens no excuse |
+| The simulator's findings follow backups and ended lives; a confirmation that was trimmed unread; a copy survives by order too | As strict: each mends the record, and widens no excuse |
 | A member from now may mark what any member marked under a late entry | A little looser: any member, not just the one that gave it its start. A needless mark is allowed. |
 | A sync is not judged if its disk is lost in the same window, with a waiver pending; a zeroed bundle counts as damaged | A little looser, each in one narrow setting in which the judge was wrong |
+| A banned or revoked holder does not make "missing" wrong | Right, since members may take nothing from it |
+| A simulated second device got no unsynced sends | **Looser:** it drew less. That was undone, and its seed is an expected failure. |
+| A story of damage empties the journal first | As strict |
 | Long tests run only under `-run` | As strict in CI, which gives `-run .`. A plain `go test` proves less. |
 
 ## What went wrong in the check
 
 - Seeds 328 and 335 failed because the rig took a key's two devices for two keys, at a ban and at its end. The rig was mended, and nobody else has checked that.
 - The first four forms of `early_push_is_never_fetched` passed. In those that were traced, the phone's look never reached the keeper that had pushed, so a reminder hid the fault.
+- Seed 403 first showed four pushes of a redacted text. They came as ntfy restarted, 34 s after another phone's copy, so probably from its cache. That check now goes by the gateway's time. Nobody else has checked this either.
+- The audit compared posts that a80de10 never gave, and so failed an upgrade. It now leaves out only those. Two more of its runs lacked `-calls`, so their apps never gave up a recovery; a80de10 failed the one that was tried on it alike. With `-calls` both pass.
+
+## Not checked
+
+More than 40 nodes, and so the second tier of relays; proxies and nginx in front of tunnels; keepers' quotas and retention; `OpenPush` in `mobile`; short author references, which were not built. Fetching from members had only two scripted runs, in which 24 phones each got 21 MB whole, under 5% of it from members.
