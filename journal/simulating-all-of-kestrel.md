@@ -55,4 +55,7 @@ What is left is flat. No site has 9% of the heap, and no function 4% of the time
 `kestrel-asleep.toml` at b25df855, on seed 70913, with a limit of 90 GB: the warm-up took 15,200 CPU s, and had 60 GB live at most. A fortieth of it had
 predicted 12,000 s and 65 GB. Once all had joined, the run kept only about ten cores busy. I did not trace that, and suspect the introducers and keepers, which run while the phones wait.
 
+**It was stopped with no verdict,** 25 s after the sending, while the sleepers were still rising. By then it had taken 45 minutes on a shared machine, 41,000 CPU s, and 71 GB live.
+The sending had needed under 40 GB. The last seconds took 1,800 CPU s each, against about 130 while sending. Whether that is the collector near its limit, or a storm when 360,000 phones rejoin their meshes, is not known.
+
 `kestrel.toml` was not run at full size. A fortieth of it, shortly before the last of these changes, predicts 41,000 CPU s and 82 GB live, so it probably still misses the aim.
