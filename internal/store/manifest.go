@@ -15,6 +15,10 @@ import (
 )
 
 // manifestName is the small file that lists the sealed segments, and the heads after them.
+//
+//	manifest  count, IDs (heads) | first segment's number | state before it | segments
+//	segment   state after it | log's size | records + 2^32*posts | packed entries
+//	          | least height | least bundle height | greatest height | last date
 const manifestName = "manifest"
 
 func encodeManifest(segments []*segment, heads []wire.ID) []byte {

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// This file reads logs by the format in docs/storage.md, and not with the store that it checks.
+// This file reads logs by the layouts that packages framed and logfile draw, and not with the store that it checks.
 const (
 	frameFixed = 13                            // bytes of a frame before its meta
 	markOffset = frameFixed + len("skein") + 1 // of the synced size in a log's header

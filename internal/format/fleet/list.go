@@ -1,5 +1,5 @@
 // Package fleet defines what keepers, phones and the operator share: the signed list of keepers, the tokens that admit
-// channels, tickets, and views. docs/keepers.md describes their use.
+// channels, tickets, and views. docs/replication.md describes their use.
 //
 // Numbers are varints unless a width is given. A parser keeps, and ignores, fields that follow those that it knows.
 package fleet

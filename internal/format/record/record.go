@@ -1,4 +1,10 @@
-// Package record defines the signed records that govern an owned channel. docs/owned.md draws their layout.
+// Package record defines the signed records that govern an owned channel.
+//
+//	kind[1] | under[20] | subject[32], in kinds 1-4 | role[1], in 1, 2 and 4 | count, IDs[20 each], in 1, 4 and 5
+//	        | edition, count, introducers, in 6 | signature[64] | the subject's signature[64], in 3
+//
+// The signed sum is the SHA-256 of "skein/5 record ", the channel's ID and the bytes before the signatures. Its first 20
+// bytes are the record's ID.
 package record
 
 import (

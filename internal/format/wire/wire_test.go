@@ -30,7 +30,7 @@ func sample() (question, answer, packed *wire.Bundle) {
 	return question, answer, wire.NewPacked(channel, key(3), []wire.ID{question.ID}, []*wire.Message{&answer.Messages[0], &remark.Messages[0]})
 }
 
-// The bytes are built here from the layout in docs/protocol.md, without the package's help.
+// The bytes are built here from the layout in the package comment, without the package's help.
 func TestBundlesFollowTheirLayout(t *testing.T) {
 	join := func(parts ...[]byte) []byte { return bytes.Join(parts, nil) }
 	public := func(n byte) []byte { return key(n)[ed25519.SeedSize:] }

@@ -1,6 +1,17 @@
 // Package introducer is the public node that tells the members of a channel of each other, and
 // passes sealed packets between those that cannot meet. It holds no channel's secret, does no I/O,
 // and never sends an unproven address more bytes or datagrams than came from it.
+//
+// A receiver ignores unknown flags, and further bytes in a registration, a withdrawal and their answers.
+//
+//	0x10 echo       seconds[1], after which the introducer sends a keep-alive back
+//	0x16 register   topic[16] | member ID[8] | nonce[8] | cookie[8] | reach[1] | flags[1] | instance[2] | advertised port[2]
+//	0x17 challenge  nonce[8] | address seen | cookie[8]
+//	0x18 roster     nonce[8] | address seen | rank[8] | count[1], seniors | count[1], others | a bit for each that is silent[1]
+//	0x19 unknown    nothing: register again
+//	0x1a relay      member ID[8] | a packet for that member
+//	0x1b relayed    a packet
+//	0x20 withdraw   the last registration's nonce[8] | flags[1] | member ID[8]
 package introducer
 
 import (

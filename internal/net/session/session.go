@@ -2,7 +2,19 @@
 //
 // A caller needs only the server's key and address. One handshake proves both keys, and its first packet already holds
 // the calls that change nothing. A call is repeated until it is answered, over any number of handshakes, so a server
-// may get it more than once. docs/visits.md draws the packets.
+// may get it more than once.
+//
+//	hello    0x21 | Noise message of { caller's key[32] | chunks | zeros }
+//	welcome  0x22 | session[8] | Noise message[48] | counter[4] | sealed content
+//	data     0x23 to the server, or 0x24 | session[8] | counter[4] | sealed content, or none for a goodbye
+//	content  highest counter had | packets had | seconds between pings[1] | round trip in ms
+//	         | first segment lacking | length, a bit for each from there
+//	         | if any: segment*3, + 1 if a parity follows | chunks
+//	         | or: first segment*3 + 2 | mask | XOR of those segments' length[2], chunks
+//	chunk    call*2 | length, message;  or  call*2 + 1 | whole length | offset | length, part
+//
+// The handshake is Noise IK, between the nodes' keys as RFC 7748 maps them. A hello can be replayed, so it gets one packet
+// that is no longer.
 package session
 
 import (

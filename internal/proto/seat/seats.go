@@ -1,4 +1,4 @@
-// Package seat decides when a keeper's word counts, and has it copy what its siblings hold. docs/keepers.md gives the rules:
+// Package seat decides when a keeper's word counts, and has it copy what its siblings hold. docs/replication.md gives the rules:
 //
 //   - Each run of a keeper is a new generation, since it cannot tell its disk from an older one.
 //   - It counts for a channel once both siblings know that generation, and it has all that they held then.

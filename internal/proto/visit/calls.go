@@ -15,7 +15,21 @@ import (
 	"kestrel.example/skein/internal/net/session"
 )
 
-// A reader of a request or an answer ignores fields that follow those that it knows. docs/visits.md has the layouts.
+// A reader of a request or an answer ignores fields that follow those that it knows. A request begins with its kind, the
+// channel's ID and a proof, and an answer with a standing. Then they hold:
+//
+//	kind       request                                 answer
+//	look       nothing                                 the heads on disk, and any summons
+//	fetch      what it lacks, and what it has of that  bundles, or a page of them, or "busy"
+//	watch      heads, a summons' digest, urgent        once those change: the heads, the latest bundles, a new summons
+//	deposit    an ID, ms to wait for it, bundles       1 and the height from which the log is whole, or 0 and what it lacks
+//	ticket     a ticket                                nothing
+//	list       only the kind                           only the list
+//	subscribe  a subscription                          nothing
+//	confer     heads, and digests of subscriptions     how far those are pushed, or the rows that differ
+//	offer      what kind of helper it is               the visitors' keys and addresses
+//	refer      how many helpers it wants               the helpers' keys and addresses
+//	records    an answer, and a question               the same, the other way
 
 // kind is the first byte of a request.
 type kind byte

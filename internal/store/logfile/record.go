@@ -12,6 +12,8 @@ import (
 )
 
 // State sums up the log as far as some record.
+//
+//	index | position's hash[8] | chain[8] | greatest height
 type State struct {
 	Last  Position // of the last entry
 	Chain uint64   // a running hash of the records

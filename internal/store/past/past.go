@@ -1,4 +1,13 @@
 // Package past keeps what a store knows of the history that its log lacks: what it has trimmed, and what it has stopped waiting for.
+//
+// The files floor and waived are drawn where they are encoded, and forgotten, borrowed and skipped each hold a cut. The others are:
+//
+//	N.ids   pages of height[8] | hash[20], and then of post[20] | row of its ID[4]
+//	runs    { index of its first entry | tag[4] }
+//	N.stub  height above all before it | horizon | state after it | count, IDs (heads) | count, runs | cut
+//	        | { ID | 0, or 1 and post[20] }
+//
+// The floor file lists each N.ids as: number | seed | rows + 2^32*posts | least height | greatest height.
 package past
 
 import (

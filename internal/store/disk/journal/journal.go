@@ -1,4 +1,4 @@
-// Package journal lets a commit over any number of files take one sync. docs/storage.md gives its format.
+// Package journal lets a commit over any number of files take one sync.
 //
 // A commit appends to its files as usual, writes those bytes and its notes to the journal as one entry, and syncs only
 // that. A start replays the entries. The journal is a layer on the folder, so it sees to it that a replay never meets
