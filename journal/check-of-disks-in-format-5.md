@@ -40,7 +40,7 @@ After the last row's fix, 364 more such power cuts set nothing aside.
 ## What an upgrade does not mend
 
 - A channel that was left under formats 1 to 3 has lost its keys, so a retry after joining again posts twice. a80de10 did the same with formats 2 and 3, and was not tried with format 1.
-- A second device that joined in format 1 refuses a send with the first's old key and text. a80de10 posted it, if the first's was of format 4. That is one of the [stated refusals](../docs/upgrading.md#retries-across-an-upgrade).
+- A second device that joined in format 1 refuses a send with the first's old key and text. a80de10 posted it, if the first's was of format 4. That is one of the [stated refusals](keys-in-doubt.md#what-format-5-still-refuses).
 - A backup of format 2 or 3 that had run for 2 s before `new-device` was still recovering after 200 s, in three runs of four. The docs say that it waits for its former self until `GiveUp`.
 - An unpacked backup has no `lock` or `token`, so `skein node` does not start on it while the volume is full or read-only. The error says why.
 

@@ -69,3 +69,37 @@ neighbour, or had got the message a second before. Listing by neighbours cannot 
 
 The next design to try is a search by range: "does anybody hold anything unknown to me under this height?", with the claim travelling back as
 for one ID ([search](search.md)).
+
+## The corner cases, as format 5 has them
+
+[docs/protocol.md](../docs/protocol.md#forgetting) has the main rules and the terms. A *burst* is a run of dated messages with no pause of a minute.
+
+"Others have trimmed it" means that more neighbours recall trimming it than keep everything and never had it. If none recalls it, some member must be
+unable to tell, and no member that keeps everything may lack it. An ID that apps have given up counts only once all the neighbours have.
+
+Gaps are searched for together, and wait up to 15 s for each other, so that one `GiveUp` covers them. They are given up from the lowest, since a lower ID may bring
+the ancestors of a higher one. A member that its neighbours' trimming outruns waits only once: its next search takes 3 s. A first catch-up ends when the member is first synced.
+
+**Under the horizon,** a member fetches an unknown cite and looks at its chain. If its own cut does not cover the message, it is new, and is delivered in order. Otherwise it counts as had,
+and its deps are not waited for, even in a new bundle. The member serves the last 256 such bundles, up to 512 KiB, because its neighbours may have to look at them too. Unless a burst or the chain's latest date names it exactly, it lists the message in `Status.Unverified`. It reports it in `Status.Gaps` instead in three cases:
+
+- Damage has taken the chain from the cut, and only one height for all chains covers the message.
+- Its author has found that both its folder and its clock were set back, and has packed the message again to say so.
+- It is a lone message of format 1, in which all folders with one key share a chain, and it is not in this folder's outbox.
+
+**Giving up** borrows the cut of a neighbour that has trimmed the ID, up to the ID's height. That covers all the ID's ancestors. If there is no such neighbour, every lower message
+is marked late instead. Once the member has caught up, it no longer follows the cites of a bundle under the borrowed cut. So a returning author's old cite costs one fetch.
+If that is a lone message with no date, it may be a copied folder's, so what it cites is fetched too, provided that some neighbour has trimmed nothing.
+Otherwise, once it takes a lone message without its cites and the cut does not name that message exactly, it marks all lower messages late, since a copied folder may have forked the chain. So a new but low message, such as a newcomer's first, can get a needless mark.
+
+**Joining from now** borrows the cut of what the oldest link had when they met, less the newest bundle, and counts its last 512 IDs as delivered. It believes no height above
+the median of three neighbours' answers. What the cut does not cover is delivered unmarked, however old. What it covers comes, marked late, only if it is pushed, cited or a neighbour's head.
+It names up to 16 heads of that history in its answers, so that a neighbour which is owed a side branch searches for it.
+No message of the newcomer's leaves before the cut is on its disk, so it gets every answer. If its disk fails they leave all the same, and it may then skip no history.
+
+**Trimming** spares what others may still need:
+
+- A member does not trim its own unconfirmed messages, the bundles that it has packed, or what those cite, until a neighbour has given a receipt. It asks within a second of its last bundle, whether or not it has a limit yet.
+- It keeps what its unconfirmed messages cite until they are confirmed, since their readers may have to look at it again.
+- If one of its messages is confirmed without a neighbour that had been keeping up, it keeps that message for 45 s more, so that a slow reader can still fetch it.
+- It still gives a receipt for a message that it has trimmed: from the record, or under the horizon once it has looked at the message again.

@@ -84,3 +84,25 @@ of 12, and without it on 2.
   those bundles. Sent as they are, they are dropped by whoever has them. The runs ended after 116-129 s, against 143-156, on three seeds.
 - **Replacing a slow carrier.** Under overload every carrier looks bad, and `starved` issued 515 rosters. Changes now back off, and a carrier that answers is not reported: 48.
 - **A large message waited for the one before it** to come back through the stream. It now waits only for the answer.
+
+## Goodput against offered load
+
+Fifty phones on 2 Mbit/s uplinks, which can deliver about 470 messages a second, start from silence and are offered 200 to 1,200
+for 60 s. Simulated with one seed, and recorded at c78772a. Every message that `Send` took was delivered.
+
+![Goodput against offered load](../docs/images/saturation-goodput.svg)
+![The p99 wait against offered load](../docs/images/saturation-wait.svg)
+
+| Offered a second | 200 | 300 | 400 | 600 | 800 | 1,200 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Goodput a second | 195 | 291 | 384 | 453 | 477 | 479 |
+| Wait of those taken, p50 / p99 in s | 0.30 / 1.2 | 0.39 / 1.1 | 0.65 / 5.4 | 2.0 / 35 | 5.1 / 47 | 11 / 63 |
+| Refused | 0 | 0 | 11 | 16% | 29% | 46% |
+
+```sh
+for r in 200 300 400 600 800 1200; do
+  sed "s/200.0/$r.0/g" scenarios/saturation.toml > load.toml
+  skein-lab sim load.toml --json > load-$r.json
+done
+skein-lab plot --load --out saturation load-*.json
+```

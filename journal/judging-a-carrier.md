@@ -41,3 +41,11 @@ shows no gain here either, since the standbys are already the best of 48. It sta
 | --- | --- |
 | Drop the measure of the carrier's downlink, and go by its queue | A carrier with 2 Mbit/s down, 78% full, shows no queue. It stayed on five seeds of six, against three of eight with the measure. Kept. |
 | Count in the cost the loss that a member states to its parents | That includes stripes with no parent, and a small channel's carrier is dealt none. Two members passed the place back and forth. The standing now has the plain loss. |
+
+## Which roster a member follows, in format 5
+
+| The new roster | Is adopted |
+| --- | --- |
+| Is signed by the present carrier | If its term is greater |
+| Comes when no bundles are arriving, or the stream has stalled | If its term is greater, or its own bundles are arriving |
+| Comes while bundles are arriving | Only once its own do too. The senior of the two stays, unless the other's bundles are 2.5 times as full. |

@@ -29,7 +29,9 @@ what it did.
 
 **Trimmed reads** name no messages, only a count. They excuse that many, and only if the app was slow or restarting.
 
-**Real runs** cannot look at disks, and use the coarser rules in [the lab's page](../docs/lab.md#what-the-figures-include).
+**Real runs** cannot look at disks, so their rules are coarser. A member from now
+may go without all that any app had when it found its start. A reported gap covers all that was sent before the message that it names, or before the report if it names a bundle.
+It does not cover what a member had that keeps everything and is never hit. A member may lack as many other messages as it had entries trimmed unread.
 
 **Checked** against the naive twin on 150 random histories, half of which waive at random, and on fourteen written cases. The coarse
 rules have only written cases.

@@ -35,3 +35,14 @@ faults, both on one machine and split over three.
 
 **Replies.** A reply is planned as a slot that fires when its author gets the message before it. Firing on whatever
 arrives next after a Poisson time would lose replies at the end of a run, and most of them in a channel of two messages an hour.
+
+## What a drawn seed checks besides the verdicts
+
+| Subject | Must hold |
+| --- | --- |
+| Confirmation | Another disk would hold the message after a power loss. A message that another member has is confirmed in the end. |
+| Retries | One device's retry is the same post, and another's is a post of its own. A key with another payload is refused. |
+| `Sync` | The log has all that eight present neighbours had at the call. After 3 s, a new or stricken one may have been passed over. |
+| Missing | A fault excuses a finding for 10 s, where scenario files allow 30. No member with a neighbour ends with parked messages and no report. |
+| Last copies | Only a fault takes one, or apps that leave when no member that they have met stays and keeps everything. |
+| From now | Nothing is history that was written 3 s after the member's first links came up, unless those were hit or lacked it. |

@@ -41,3 +41,11 @@ In each row the two histories leave the same files and bring the same packets.
 | A copy of format 1 whose log starts elsewhere than its original's did | A second device of format 1 that trims | A refusal. 366cc61 gave the ID, and lost the second device's send. |
 | A stamp from before format 4 in a folder of format 1, under a mark that is not its own alone | Another such device's | A refusal, for the same reason |
 | A retry [after `GiveUp`](bugs/retry-after-give-up.md), [from a plain copy that is alone](bugs/plain-copy-retries-alone.md), or from before the join with nobody in reach | A new key | It is sent |
+
+## What format 5 still refuses
+
+| The copy | Refuses a send with the text of |
+| --- | --- |
+| Is of a folder that joined in format 1 | A message of format 1. That shows nothing of its key, so the first unknown key is refused, for each of the last 256. |
+| The same, or format 4 had seen it run beside another | A message of formats 2 to 4 with that key |
+| Is a backup; or joined in format 1 and has a limit or had no history; or is of formats 1 to 3 and joins the channel after its upgrade | A message with that key that is dated before the copy's upgrade, or undated, unless its tag proves it the copy's own |

@@ -4,7 +4,7 @@
 `old-flash` refused 1,046 sends and never settled, and `slow-disk` had a p99 of 1,937 ms against a target of 1,000. A commit over many channels made up to four syncs for each.
 All figures are simulated unless marked real.
 
-**The design** is in [docs/storage.md](../docs/storage.md#the-journal). The node has one journal of physical writes: file, offset and bytes. So a replay needs nothing of the store, and the store's recovery runs unchanged after it.
+**The design** is in [docs/storage.md](../docs/storage.md#commits). The node has one journal of physical writes: file, offset and bytes. So a replay needs nothing of the store, and the store's recovery runs unchanged after it.
 The journal is also the file system that the store sees. A rename or a cut of a file that a replay would write to first cancels its entries, so safety does not rest on our having listed every such place.
 
 ## What each step gained

@@ -43,3 +43,15 @@ would trouble the same clients. And `EventSource` cannot send the token, so it r
   that is indented or on one line; a pattern finds the block instead.
 - Lines piped to `skein chat` are not decoded that way, since the decoder waits for three bytes and would hold back a first line of one letter. In UTF-16 every line but the first passed
   for UTF-8, and was sent with its zero bytes. A zero byte now refuses the line.
+
+## What a quiet server costs
+
+Measured on a shared AMD EPYC virtual machine.
+
+| What | Figure | How |
+| --- | --- | --- |
+| An introducer with 400,000 addresses and 640,000 registrations in 6,000 channels | 112 MB of live heap, 205 MB in all | Fed packets in memory, at 730d334 |
+| One registration, without the socket | 8 µs, and 175 bytes sent | The same |
+| `skein node` in one empty channel | 18 MB | Four real nodes on loopback, with `GOMAXPROCS=1`, at 8022f1c |
+| `skein node` in 1,000 empty channels of four members | 46-48 MB, 0.1% of a core | The same, over the third minute after the joins |
+| A stored message of 100 bytes, in a busy channel | 213 bytes of disk | A log of 180,000, at 730d334 |

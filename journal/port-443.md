@@ -3,7 +3,7 @@
 ## The problem
 
 With all UDP dropped, a node kept its messages and stayed offline, and its status said "no other member in reach". That is the usual state of offices, schools and hotels.
-The aims: fall back within 3 s with no setting on the phone, stay within 100 ms of the others' p99, and give strangers no open relay. [docs/tunnels.md](../docs/tunnels.md) has the result.
+The aims: fall back within 3 s with no setting on the phone, stay within 100 ms of the others' p99, and give strangers no open relay. [docs/tunnels.md](../docs/tunnels.md) and [docs/network.md](../docs/network.md#tunnels) have the result.
 
 ## Where does the tunnel end?
 

@@ -1,6 +1,6 @@
 # One scheduler, and which rate controller
 
-[docs/pacing.md](../docs/pacing.md) describes the result. [pacing.md](pacing.md) and [overload.md](overload.md) are the
+[docs/network.md](../docs/network.md#pacing) describes the result. [pacing.md](pacing.md) and [overload.md](overload.md) are the
 story of what it replaced. All figures are simulated.
 
 ## The problem

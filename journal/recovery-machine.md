@@ -42,3 +42,30 @@ It was first there for keys, and [marking repeats](recognising-a-repeat.md) made
 
 A send with no key does not wait, as before. To hold it back would protect its order too, but an app that was told so could no longer write offline after a move to another volume.
 What it overtakes is reported. A copy of a folder of format 4 has no date yet, and is not noticed at its first start.
+
+## The evidence that starts a recovery
+
+| The node learns that | From | It knows its last message |
+| --- | --- | --- |
+| It was restored from `Backup` | The settings | No |
+| It is an older copy of its folder | A message with its key and mark that it does not have | No |
+| It has joined again | `HASH.former` | Yes, unless that file is from a backup or the channel was set aside |
+| It was restored in the last day, and an invite that names members brings it into a new channel | `line` | It compares with its neighbours only, or waits 5 s if it has none |
+| The outbox is gone or has lost entries | The outbox's files, `ID.sent` and the settings | If `ID.sent` can be read |
+| The log has lost its end | The log's header, the outbox and `ID.sent` | If `ID.sent` can be read |
+| The log lacks something that the app may have read | `ID.heads`, or a cut that took only others' messages | Yes, unless neither copy of `ID.heads` can be read |
+
+A start notes a cut in the settings before it makes it, so a crash does not hide the loss.
+
+## The former heads of a member that joins again
+
+| If a former head | Then |
+| --- | --- |
+| Had expired here | It is cited once a neighbour recalls it, and dropped if it is missing |
+| Lies before a start from now | It is fetched and cited, and the app does not get it |
+| Has been trimmed by the others, or this member or a neighbour was the last to leave | It is dropped after a search, which takes a neighbour |
+| Is held by no member in reach | It is missing, until `GiveUp`. That reports no gap and marks nothing late. |
+| Was unconfirmed at a `Discard` | The member compares with its neighbours, or waits 5 s if it has none |
+
+If a head is dropped without `GiveUp` while the member or a neighbour knows of an absent member, it waits for all members, as a backup does.
+That includes those that stayed when it left, and leavers that still had unconfirmed messages then, unless a roll says that they have gone, or names 24 leavers and so has no room to.

@@ -16,7 +16,7 @@ A round ended on any answer if all former neighbours were linked, and on three a
 ## The design
 
 Rounds end as before, so recoveries, first joins and give-ups did not change. `reconcile/proof.go` then weighs the answers, and repeats the round while they leave a doubt.
-docs/repair.md has the rules. Repeating also asks the same neighbours again, so one that has meanwhile heard from the server ends the wait.
+[docs/protocol.md](../docs/protocol.md#sync) has the rules. Repeating also asks the same neighbours again, so one that has meanwhile heard from the server ends the wait.
 
 | Option | Why not |
 | --- | --- |
