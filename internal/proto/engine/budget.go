@@ -3,69 +3,49 @@ package engine
 import (
 	"cmp"
 	"math"
-	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/proto/budget"
 	"kestrel.example/skein/internal/store/disk"
 )
-
-// shareEvery is how often at most the budget is divided again, which looks at every channel.
-const shareEvery = time.Second
-
-// budget is the app's limit on all channels together, or 0, and each channel's share of it until shareAt.
-type budget struct {
-	bytes, share int64
-	shareAt      mono.Time
-	left         leftChannels
-}
 
 // SetBudget bounds the disk that all channels take together. 0 is no limit. The budget holds once it is on disk, and
 // done is then called. After an error the old one stays.
 func (n *Node) SetBudget(now mono.Time, bytes int64, done func(error)) {
-	fsys, reserve := n.config.FS, n.config.Reserve
-	finish := func(err error) {
-		if err == nil {
-			if n.budget = (budget{bytes: bytes, left: n.budget.left}); n.LeftBytes() > 0 {
-				n.limitLeft()
-			}
-			for _, c := range n.channels {
-				c.planUpkeep(0)
-			}
-		}
-		done(err)
-	}
-	n.enqueue(now, func() *task {
-		if bytes == n.budget.bytes {
-			done(nil)
-			return nil
-		}
-		return &task{run: func() error { return folder.SaveBudget(fsys, reserve, bytes) }, finish: finish}
-	})
+	n.now = now
+	n.budget.SetLimit(bytes, n.reviewAll, done)
+}
+
+// LeftBytes returns the room of what the folder keeps of the channels that it has left.
+func (n *Node) LeftBytes() int64 { return n.budget.LeftBytes() }
+
+// ForgetLeft deletes all of that, and calls done once that is durable.
+func (n *Node) ForgetLeft(now mono.Time, done func(error)) {
+	n.now = now
+	n.budget.ForgetLeft(done)
 }
 
 // Disk returns what all channels take, with those that were left, the budget, and the error of some channel that cannot write.
-func (n *Node) Disk() (bytes, budget int64, fault error) {
+func (n *Node) Disk() (bytes, limit int64, fault error) {
 	for _, c := range n.channels {
 		bytes, fault = bytes+c.DiskBytes(), cmp.Or(fault, c.diskTrouble())
 	}
-	return bytes + n.LeftBytes(), n.budget.bytes, cmp.Or(fault, n.small.unread)
+	return bytes + n.LeftBytes(), n.budget.Limit(), cmp.Or(fault, n.folder.Unread())
 }
 
 // shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.
 func (n *Node) shareBudget(now mono.Time) {
-	if n.budget.bytes == 0 || now < n.budget.shareAt {
+	if !n.budget.Due(now) {
 		return
 	}
 	sizes := make([]int64, len(n.channels))
 	for i, c := range n.channels {
 		sizes[i] = c.DiskBytes()
 	}
-	rest := n.budget.bytes - min(n.LeftBytes(), n.budget.bytes/leftShare)
-	n.budget.share, n.budget.shareAt = folder.FairShare(rest, sizes), now.Add(shareEvery)
+	n.budget.Divide(now, sizes)
 	for i, c := range n.channels {
-		if sizes[i] > n.budget.share {
-			c.planUpkeep(shareEvery)
+		if sizes[i] > n.budget.Share() {
+			c.planUpkeep(budget.ShareEvery)
 		}
 	}
 }
@@ -76,14 +56,6 @@ func (c *Channel) recordBytes() int64 {
 		return 0
 	}
 	return c.owned.book.Bytes()
-}
-
-// retainBytes returns the most that the channel's log may take, or 0 for no limit.
-func (c *Channel) retainBytes() int64 {
-	if c.node.budget.bytes == 0 {
-		return c.settings.RetainBytes
-	}
-	return folder.LogLimit(c.store, max(c.node.budget.share-c.recordBytes(), c.node.budget.share/4), c.settings.RetainBytes)
 }
 
 // journalRoom is the most that the journal takes for a channel whose history has no byte limit.
@@ -97,5 +69,5 @@ func (n *Node) journalLimit() (bytes int64) {
 			break
 		}
 	}
-	return min(bytes, cmp.Or(n.budget.bytes, math.MaxInt64)/16)
+	return min(bytes, cmp.Or(n.budget.Limit(), math.MaxInt64)/16)
 }

@@ -7,16 +7,17 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/budget"
 	"kestrel.example/skein/internal/proto/fetch"
 )
 
 // common is what a node's channels have in common, so that its cost follows their traffic and not their number.
 type common struct {
-	byID          map[wire.ChannelID]*Channel
-	deadlines     agenda.Agenda[*Channel]
-	jobs          offload.Queue
-	parkingBudget parkingBudget
-	fetching      fetch.Node
+	byID      map[wire.ChannelID]*Channel
+	deadlines agenda.Agenda[*Channel]
+	jobs      offload.Queue
+	parking   budget.Parking
+	fetching  fetch.Node
 }
 
 // enlist lets calls and ticks reach a channel.
@@ -26,12 +27,17 @@ func (n *Node) enlist(c *Channel) {
 	}
 	n.channels, n.byID[c.id] = append(n.channels, c), c
 	n.deadlines.Enrol(&c.due, c)
+	c.parked = n.parking.Open(c.graph, func() {
+		c.planReview()
+		c.touch()
+	})
 }
 
 func (n *Node) delist(c *Channel) {
 	n.channels = slices.DeleteFunc(n.channels, func(other *Channel) bool { return other == c })
 	delete(n.byID, c.id)
 	n.deadlines.Remove(&c.due)
+	n.parking.Close(c.parked)
 	c.fetcher.Close()
 }
 

@@ -24,7 +24,7 @@ func (c *Channel) confirmed(id wire.ID) {
 	if b != nil {
 		c.confirming = append(c.confirming, &b.Messages[0])
 	}
-	c.waiting = append(c.waiting, func(error) {
+	c.writer.After(func(error) {
 		if b != nil {
 			c.confirming[0], c.confirming = nil, c.confirming[1:]
 		}

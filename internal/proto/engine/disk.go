@@ -2,14 +2,13 @@ package engine
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/store/disk"
 )
 
 // probeEvery is how often a disk that has failed is tried again.
@@ -22,8 +21,6 @@ type diskWatch struct {
 	retryAt mono.Time
 	// unread is why a backup cannot read the settings or the neighbours, or nil.
 	unread error
-	// sharedUntil is by when a stream will very likely have begun another commit.
-	sharedUntil mono.Time
 }
 
 // DiskStatus is the part of a channel's status that its store gives.
@@ -41,7 +38,7 @@ type DiskStatus struct {
 
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
 func (c *Channel) diskFault() error {
-	if fault := cmp.Or(c.store.Fault(), c.settingsErr, c.owned.fault(), c.node.hang.err, c.disk.unread, c.node.small.unread); fault != nil {
+	if fault := cmp.Or(c.store.Fault(), c.writer.SettingsErr(), c.owned.fault(), c.node.commits.Hung(), c.disk.unread, c.node.folder.Unread()); fault != nil {
 		return cmp.Or(c.disk.told, fault)
 	}
 	return nil
@@ -56,10 +53,8 @@ func (c *Channel) diskDeadline() mono.Time {
 		return c.now()
 	case faulty:
 		return c.disk.retryAt
-	case c.confirmationsCanWait():
-		return min(c.disk.sharedUntil, max(c.disk.retryAt, c.cutDeadline()))
 	}
-	return max(c.disk.retryAt, c.cutDeadline())
+	return min(c.writer.PutOffUntil(c.now(), len(c.confirming)), max(c.disk.retryAt, c.cutDeadline()))
 }
 
 // tickDisk tells the app when the disk fails or works again, and tries what may cure the store.
@@ -69,9 +64,12 @@ func (c *Channel) tickDisk() {
 	}
 	if c.disk.retryAt <= c.now() {
 		c.disk.retryAt = c.now().Add(probeEvery)
-		c.amended = c.amended || c.settingsErr != nil
+		c.writer.RetrySettings()
 		c.probe()
-		c.probeSmallFiles()
+		if c.disk.unread != nil {
+			c.disk.unread = folder.NewCopy(c.node.config.FS).AddChannel(c.id, nil)
+		}
+		c.node.folder.Probe(c.now())
 		if c.cutDeadline() <= c.now() {
 			c.planCut()
 		}
@@ -141,14 +139,6 @@ func (c *Channel) Get(id wire.ID) (store.Entry, error) {
 func (c *Channel) Unconfirmed(id wire.ID) *wire.Message {
 	if b, saved := c.outbox.Find(id); saved {
 		return &b.Messages[0]
-	}
-	return nil
-}
-
-// closeJournal leaves a folder that needs no replay. One that takes no writes is none the worse for keeping its journal.
-func (n *Node) closeJournal() error {
-	if err := n.config.Journal.Empty(); !errors.Is(err, disk.ErrFull) && !disk.RefusesWrites(err) {
-		return err
 	}
 	return nil
 }

@@ -14,7 +14,8 @@ import (
 // NoteHasSent does what a first message does in a channel with neighbours.
 func (c *Channel) NoteHasSent(now mono.Time) {
 	c.node.now = now
-	c.noteHasSent()
+	c.settings.Sent = true
+	c.writer.StoreSettingsLater()
 	c.touch()
 	c.node.settle()
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -13,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
@@ -27,12 +27,6 @@ type Keeper interface {
 	Event(Event)
 	Deadline() mono.Time
 	Tick(now mono.Time)
-}
-
-// keeperPart is what only a keeper's node has.
-type keeperPart struct {
-	keeper Keeper // or nil
-	joins  []func() *task
 }
 
 // keptPart is what only a keeper's channel has.
@@ -78,37 +72,12 @@ func (n *Node) Load() session.Load { return n.sessions().Load() }
 
 // InCommit has a commit call run, and then has finish called with its result.
 func (n *Node) InCommit(run func() error, finish func(error)) {
-	n.enqueue(n.now, func() *task { return &task{run: run, finish: finish} })
+	n.commits.Enqueue(func() *commits.Task { return &commits.Task{Run: run, Finish: finish} })
 }
-
-// joinsPerCommit is how many channels' files are made side by side. Receipts wait for that commit too.
-const joinsPerCommit = 16
 
 // JoinAmongMany is Join for a channel that the node is neither in nor joining. Joins that wait for a commit share one.
 func (n *Node) JoinAmongMany(settings Settings, done func(*Channel, error)) {
-	n.joins = append(n.joins, func() *task { return n.planJoin(settings, done) })
-	n.enqueue(n.now, func() *task {
-		var tasks []*task
-		var runs []disk.SyncFunc
-		for ; len(n.joins) > 0 && len(tasks) < joinsPerCommit; n.joins = n.joins[1:] {
-			t := n.joins[0]()
-			tasks, runs = append(tasks, t), append(runs, func() error { t.err = t.run(); return nil })
-		}
-		if len(tasks) == 0 {
-			return nil
-		}
-		run := func() error {
-			if err := n.device.Save(n.config.FS); err != nil { // the one file that joins share
-				return err
-			}
-			return disk.SideBySide(n.config.FS, runs)
-		}
-		return &task{run: run, finish: func(err error) {
-			for _, t := range tasks {
-				t.finish(cmp.Or(err, t.err))
-			}
-		}}
-	})
+	n.folder.JoinAmongMany(settings, n.joined(done))
 }
 
 // TakeFromSibling checks bundles, and delivers or parks them.

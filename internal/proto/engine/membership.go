@@ -1,8 +1,6 @@
 package engine
 
-import (
-	"kestrel.example/skein/internal/folder"
-)
+import "kestrel.example/skein/internal/folder"
 
 // Settings are what a member stores about a channel.
 type Settings = folder.Settings
@@ -31,22 +29,3 @@ func (c *Channel) drawOwnID() {
 
 // leaveIDToOriginal has a copy that has drawn its mark take its ID from that, from its next start at the latest.
 func (c *Channel) leaveIDToOriginal() { c.amend((*Settings).BecomeCopy) }
-
-// amending is the state of the writing of a channel's settings.
-type amending struct {
-	// amended is true if the settings have changed since the last commit began.
-	amended bool
-	// markIsNew is true while the channel opens, if it has drawn a mark for that already.
-	markIsNew bool
-	// settingsErr is why they could not be written, until they are.
-	settingsErr error
-}
-
-// amend is the one way to change the channel's settings. The change holds at once and the next commit writes it,
-// so any number of changes cost one write. A write that fails is tried again. See [Channel.AfterCommit].
-// The change must replace a slice and never write into one, since a running commit may be reading it.
-func (c *Channel) amend(change func(*Settings)) {
-	change(&c.settings)
-	c.amended, c.upkeep.rollAt = true, 0
-	c.touch()
-}

@@ -28,31 +28,6 @@ func (c *Channel) noteLosses() {
 	c.counters.OutboxLost = max(c.counters.OutboxLost, c.settings.Recovery.Lost)
 }
 
-// headsToNote returns the heads for a commit that begins now, and whether it must note them. A recovery's end must, or the
-// next start would wait for them again. The note is not replaced while the settings may lack what it has shown.
-func (c *Channel) headsToNote(amended bool) ([]wire.ID, bool) {
-	heads := c.store.Heads()
-	due := !slices.Equal(heads, c.store.DurableHeads()) || amended && len(c.settings.Recovery.Awaited) > 0
-	if !due || !amended && c.settingsErr != nil && c.isRecovering() {
-		return nil, false
-	}
-	return recovery.Highest(folder.MaxHeads, heads), true
-}
-
-// noteHasSent stores that the folder has saved a message. That takes one write of the settings in its whole life.
-func (c *Channel) noteHasSent() {
-	if !c.settings.Sent {
-		c.settings.Sent = true
-		c.chores.settings = folder.SettingsSteps(c.node.config.FS, c.settings)
-	}
-}
-
-// lastSent returns the note by which a start counts the messages of an outbox that is gone. It must not be empty.
-func (c *Channel) lastSent() folder.LastSent {
-	saved := c.store.Outbox()
-	return folder.LastSent{ID: c.outbox.Last().ID, Unconfirmed: len(saved), Lowest: saved[0].ID.Height}
-}
-
 // reviewLostCount is called when a recovery has ended. If the outbox was gone, the messages that count as lost are those
 // of the last note. Each follows the one before, so if the last is back and none was given up, then none is lost.
 func (c *Channel) reviewLostCount() {

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/minutes"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store"
@@ -109,7 +110,7 @@ func (o *owned) tick() {
 	}
 	if o.writeAt() <= c.now() {
 		o.writing = true
-		c.node.enqueue(c.now(), o.planWrite)
+		c.node.commits.Enqueue(o.planWrite)
 	}
 }
 
@@ -131,7 +132,7 @@ func (o *owned) erase() {
 }
 
 // planWrite puts a change at the log's durable end, which stays where it is until the same commit has stored the change.
-func (o *owned) planWrite() *task {
+func (o *owned) planWrite() *commits.Task {
 	c, signers := o.c, o.signers
 	if c.left {
 		notify(signers, ErrLeft)
@@ -144,7 +145,7 @@ func (o *owned) planWrite() *task {
 		size, err = w.Save(fsys, c.id)
 		return err
 	}
-	return &task{run: run, finish: func(err error) {
+	return &commits.Task{Run: run, Finish: func(err error) {
 		c.touch()
 		o.writing, o.writeErr = false, err
 		if o.book.Finish(w, size, err); err == nil {
@@ -229,7 +230,7 @@ func (c *Channel) Moderate(now mono.Time, owner ed25519.PrivateKey, draft func(p
 	for _, d := range drafts {
 		o.signed = append(o.signed, d.Sign(c.id, key))
 	}
-	o.signers = append(o.signers, done)
+	o.signers = append(o.signers, forApp(done))
 	c.touch()
 	c.node.settle()
 }

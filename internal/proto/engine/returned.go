@@ -112,7 +112,7 @@ func (c *Channel) prepareReturns(b *wire.Bundle) error {
 		if !c.store.Has(m.ID) && c.recovery.Returned(m) {
 			c.emit(Event{Kind: StatusChanged})
 		}
-		if err := c.returns.Admit(c.now(), m.ID, c.settingsErr); err != nil {
+		if err := c.returns.Admit(c.now(), m.ID, c.writer.SettingsErr()); err != nil {
 			return err
 		}
 	}

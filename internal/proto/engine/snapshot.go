@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // Snapshot is a node's folder as it was at one moment. Until Release, retention waits and the outboxes' files only grow.
@@ -60,16 +61,32 @@ func (n *Node) Snapshot() (*Snapshot, error) {
 		errs = append(errs, err, c.disk.unread)
 		c.roll.NoteCopy(c.now())
 	}
-	for _, a := range n.aside {
-		errs = append(errs, s.AddAside(a.Channel))
-	}
-	n.small.unread = s.AddNode()
-	if err := cmp.Or(append(errs, n.small.unread)...); err != nil {
+	if err := cmp.Or(append(errs, n.folder.AddTo(s.Copy))...); err != nil {
 		s.Release()
 		n.renewSmallFiles()
 		return nil, err
 	}
 	return s, nil
+}
+
+// renewSmallFiles has the files that a snapshot could not read written anew, from memory.
+func (n *Node) renewSmallFiles() {
+	var unread []*Channel
+	var ids []wire.ChannelID
+	for _, c := range n.channels {
+		if c.touch(); c.disk.unread != nil {
+			unread, ids = append(unread, c), append(ids, c.ID())
+			c.amend(func(*Settings) {})
+		}
+	}
+	n.folder.Renew(ids, func() {
+		n.folder.Look(n.now)
+		for _, c := range unread {
+			if !c.left {
+				c.writer.StoreNeighboursAgain()
+			}
+		}
+	})
 }
 
 // Release ends the snapshot. It is a call on the node, like any other.

@@ -27,12 +27,12 @@ type trimming struct {
 }
 
 // limited reports whether any limit may come to trim the channel.
-func (c *Channel) limited() bool { return c.trims() || c.node.budget.bytes > 0 }
+func (c *Channel) limited() bool { return c.trims() || c.node.budget.Limit() > 0 }
 
 // trims reports whether the member has a retention limit. The node's budget is one only for a channel that
 // it has cut, so the others give nothing up.
 func (c *Channel) trims() bool {
-	return c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 || c.node.budget.bytes > 0 && c.store.First().Index > 0
+	return c.settings.RetainBytes > 0 || c.settings.RetainAge > 0 || c.node.budget.Limit() > 0 && c.store.First().Index > 0
 }
 
 // trim gives the store the limits that its next commit applies, and tells the app what the last one removed.
@@ -55,8 +55,8 @@ func (c *Channel) trim() {
 		hold.UpTo = min(hold.UpTo, t.awaitedEnd)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.retainBytes(), Age: c.settings.RetainAge, UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven),
-		Beside: c.node.budget.share / 2,
+		Bytes: c.node.budget.LogLimit(c.store, c.settings.RetainBytes, c.recordBytes()), Age: c.settings.RetainAge,
+		UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
 	}))
 	c.proveLog()
 	if wait, more := t.Wait(end, c.settings.RetainAge); more && c.limited() {

@@ -1,19 +1,52 @@
-package engine
+package commits
 
 import (
 	"errors"
 	"slices"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// Run does the syncs. It may run on any goroutine. FinishCommit acts on its errors.
+// Commit syncs what a node has written so far.
+type Commit struct {
+	fs      disk.FS
+	journal disk.Journal
+	// chores are the journal's.
+	chores  []disk.Syncer
+	parts   []part
+	task    *Task // or nil
+	taskErr error
+}
+
+// part is one channel's share of a commit.
+type part struct {
+	Contents
+	writer *Writer
+	commit *store.Commit
+	// batch, unless nil, is all that the journal must make durable to stand in for the part.
+	batch *disk.Batch
+	// chore, unless nil, runs beside the store's syncs. OfSettings is true if it is a step in writing the settings.
+	chore      disk.SyncFunc
+	ofSettings bool
+	// settings is nil unless they have changed.
+	settings *folder.Settings
+	waiting  []func(error)
+	// heads are those of the log that it covers, if notesHeads.
+	heads      []wire.ID
+	notesHeads bool
+
+	err, choreErr, settingsErr, rollErr error
+}
+
+// Run does the syncs. It may run on any goroutine. [Pipeline.Finish] acts on its errors.
 //
 // One sync of the journal covers all the parts that only append, with their notes. The others sync their own files
 // beside that, and take a second round for their notes.
 func (c *Commit) Run() error {
-	var journaled, direct []*commitPart
+	var journaled, direct []*part
 	var batches []*disk.Batch
 	beside := c.chores
 	for i := range c.parts {
@@ -46,16 +79,16 @@ func (c *Commit) Run() error {
 		}
 	}
 	errs = append(errs, c.runParts(direct[first:], nil))
-	c.writeNotes(slices.DeleteFunc(direct, func(part *commitPart) bool { return part.err != nil }))
+	c.writeNotes(slices.DeleteFunc(direct, func(part *part) bool { return part.err != nil }))
 	if c.task != nil {
-		c.task.err = c.task.run() // its caller is told
+		c.taskErr = c.task.Run() // its caller is told
 	}
 	return errors.Join(errs...)
 }
 
 // runParts runs them side by side, since channels share no files. But one that borrows the reserve runs alone, or the
 // others would take its room.
-func (c *Commit) runParts(parts []*commitPart, beside []disk.Syncer) (err error) {
+func (c *Commit) runParts(parts []*part, beside []disk.Syncer) (err error) {
 	if len(parts) == 0 {
 		return disk.SyncMany(c.fs, beside)
 	}
@@ -74,7 +107,7 @@ func (c *Commit) runParts(parts []*commitPart, beside []disk.Syncer) (err error)
 }
 
 // run does the store's commit and the chore, and then writes the settings.
-func (p *commitPart) run(fs disk.FS) error {
+func (p *part) run(fs disk.FS) error {
 	var err error
 	if p.chore == nil {
 		err = p.syncStore()
@@ -82,7 +115,7 @@ func (p *commitPart) run(fs disk.FS) error {
 		err = fs.SyncAll([]disk.Syncer{disk.SyncFunc(p.syncStore), disk.SyncFunc(p.runChore)})
 	}
 	if p.settings != nil {
-		p.settings.Sent = p.settings.Sent || p.messages > 0 && p.err == nil
+		p.settings.Sent = p.settings.Sent || p.Messages > 0 && p.err == nil
 		p.settingsErr = folder.SaveSettings(fs, *p.settings)
 		// Otherwise the old note is all that shows the loss.
 		p.notesHeads = p.notesHeads && (p.settingsErr == nil || p.settings.Recovery.Cause == "")
@@ -90,12 +123,12 @@ func (p *commitPart) run(fs disk.FS) error {
 	return errors.Join(err, p.settingsErr)
 }
 
-func (p *commitPart) runChore() error {
+func (p *part) runChore() error {
 	p.choreErr = p.chore()
 	return p.choreErr
 }
 
-func (p *commitPart) syncStore() error {
+func (p *part) syncStore() error {
 	if p.commit != nil {
 		p.err = p.commit.Run()
 	}
@@ -103,22 +136,22 @@ func (p *commitPart) syncStore() error {
 }
 
 // notes record what the app is about to be told, so that a start can tell a loss from a commit that never ended.
-func (p *commitPart) notes() (notes []disk.Note) {
-	if p.messages > 0 {
-		notes = append(notes, folder.LastSentNote(p.channel.ID(), p.lastSent))
+func (p *part) notes() (notes []disk.Note) {
+	if p.Messages > 0 {
+		notes = append(notes, folder.LastSentNote(p.writer.id, p.LastSent))
 	}
 	if p.notesHeads {
-		notes = append(notes, folder.HeadsNote(p.channel.ID(), p.heads))
+		notes = append(notes, folder.HeadsNote(p.writer.id, p.heads))
 	}
-	if p.roll != nil {
-		notes = append(notes, folder.RollNote(p.channel.ID(), p.roll))
+	if p.Roll != nil {
+		notes = append(notes, folder.RollNote(p.writer.id, p.Roll))
 	}
 	return notes
 }
 
 // writeNotes follows the syncs of those parts: a note that got to the disk first would show a loss after any power cut.
 // It ignores errors, since what the notes describe is on disk all the same.
-func (c *Commit) writeNotes(parts []*commitPart) {
+func (c *Commit) writeNotes(parts []*part) {
 	if len(parts) == 0 {
 		return
 	}
@@ -134,15 +167,15 @@ func (c *Commit) writeNotes(parts []*commitPart) {
 		if batches[i].Taken && err == nil {
 			continue
 		}
-		if p.messages > 0 {
-			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveLastSent(c.fs, p.channel.ID(), p.lastSent) }))
+		if p.Messages > 0 {
+			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveLastSent(c.fs, p.writer.id, p.LastSent) }))
 		}
 		if p.notesHeads {
-			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveHeads(c.fs, p.channel.ID(), p.heads) }))
+			syncs = append(syncs, disk.SyncFunc(func() error { return folder.SaveHeads(c.fs, p.writer.id, p.heads) }))
 		}
-		if p.roll != nil {
+		if p.Roll != nil {
 			syncs = append(syncs, disk.SyncFunc(func() error {
-				p.rollErr = folder.SaveRollNote(c.fs, p.channel.ID(), p.roll)
+				p.rollErr = folder.SaveRollNote(c.fs, p.writer.id, p.Roll)
 				return p.rollErr
 			}))
 		}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/budget"
+	"kestrel.example/skein/internal/proto/housekeeping"
+	"kestrel.example/skein/internal/store"
+)
+
+// Aside is a channel whose files could not be opened, or not be deleted.
+type Aside = housekeeping.Aside
+
+// Reopening tries the files of such a channel again, as a start would.
+type Reopening = housekeeping.Opening
+
+// openFolder takes up the channels that the folder has stored.
+func (n *Node) openFolder() (err error) {
+	config := &n.config
+	if n.budget, err = budget.LoadDisk(config.FS, config.Reserve, n.commits); err != nil {
+		return err
+	}
+	var stored []folder.Files
+	n.folder, stored, err = housekeeping.Open(housekeeping.Config{
+		FS: config.FS, Journal: config.Journal, Key: n.key, Rand: config.Rand, Commits: n.commits, Budget: n.budget,
+		Store: store.Options{Author: n.Key(), Codec: config.Codec, Wall: config.Wall, Steady: config.Steady, Boot: config.Boot, Reserve: config.Reserve},
+	}, config.Synced)
+	if err != nil {
+		return err
+	}
+	if config.Opened != nil {
+		n.now = config.Opened()
+	}
+	for _, files := range stored {
+		n.resumeChannel(files)
+	}
+	if len(n.channels) >= housekeeping.ManyChannels { // the first commits would be too long without a journal
+		n.commits.SizeJournal(len(n.channels))
+	}
+	n.folder.Remember()
+	return nil
+}
+
+// resumeChannel opens one that the folder was in at the start.
+func (n *Node) resumeChannel(files folder.Files) *Channel {
+	files.Settings.Restored = files.Settings.Restored || n.config.Journal.Lost()
+	c := n.openChannel(files)
+	if c.settings.Departing {
+		n.departing = append(n.departing, c)
+	}
+	return c
+}
+
+// Device returns a name that the folder shares with its copies, until NewDevice. It is zero if that cannot be read.
+func (n *Node) Device() folder.DeviceName { return n.folder.Device() }
+
+// SetAside returns the channels that could not be opened.
+func (n *Node) SetAside() []Aside { return n.folder.SetAside() }
+
+// StoredSettings returns the settings of a channel that the node is in or has set aside. They are zero for any other,
+// and if damage has destroyed them. It fails if they cannot be read just now.
+func (n *Node) StoredSettings(id wire.ChannelID) (Settings, error) {
+	if c := n.Channel(id); c != nil {
+		return c.settings, nil
+	}
+	return n.folder.SettingsOf(id)
+}
+
+// BeginReopening returns nil unless the channel is set aside.
+func (n *Node) BeginReopening(id wire.ChannelID) *Reopening { return n.folder.BeginReopening(id) }
+
+// FinishReopening ends one that has run. It returns the channel if that is open now, and otherwise nil.
+func (n *Node) FinishReopening(now mono.Time, r *Reopening) *Channel {
+	files, open := n.folder.FinishReopening(r)
+	if !open {
+		return nil
+	}
+	n.now = now
+	c := n.resumeChannel(files)
+	n.connect(now)
+	n.settle()
+	return c
+}

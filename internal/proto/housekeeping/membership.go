@@ -1,0 +1,104 @@
+package housekeeping
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// joinsPerCommit is how many channels' files are made side by side. Receipts wait for that commit too.
+const joinsPerCommit = 16
+
+// Join returns the task that makes the files of a channel that is not open, and gives them to done.
+func (f *Folder) Join(settings folder.Settings, done func(folder.Files, error)) *commits.Task {
+	settings.Membership = folder.NewMembership(rand.New(f.config.Rand))
+	id := settings.Secret.Channel()
+	aside, options := f.findAside(id) >= 0, f.storeOptions()
+	var files folder.Files
+	run := func() (err error) {
+		if err = f.device.Save(f.config.FS); err == nil { // tasks take turns, and no other code touches what it changes
+			files, err = folder.Join(f.config.FS, settings, aside, options)
+		}
+		return err
+	}
+	return &commits.Task{Run: run, Finish: func(err error) {
+		if err == nil {
+			f.clearAside(id)
+		} else if errors.Is(err, folder.ErrHalfJoined) { // a retry must find the settings that the next start would
+			f.aside = append(f.aside, Aside{id, settings.Name, err})
+		}
+		done(files, err)
+	}}
+}
+
+// JoinAmongMany enqueues a Join of a channel that is not being joined. Such joins that wait for a commit share one.
+func (f *Folder) JoinAmongMany(settings folder.Settings, done func(folder.Files, error)) {
+	f.joins = append(f.joins, func() *commits.Task { return f.Join(settings, done) })
+	f.config.Commits.Enqueue(f.planJoins)
+}
+
+func (f *Folder) planJoins() *commits.Task {
+	count := min(len(f.joins), joinsPerCommit)
+	if count == 0 {
+		return nil
+	}
+	tasks, runs, errs := make([]*commits.Task, count), make([]disk.SyncFunc, count), make([]error, count)
+	for i := range count {
+		tasks[i] = f.joins[i]()
+		runs[i] = func() error {
+			errs[i] = tasks[i].Run()
+			return nil
+		}
+	}
+	f.joins = f.joins[count:]
+	run := func() error {
+		if err := f.device.Save(f.config.FS); err != nil { // the one file that joins share
+			return err
+		}
+		return disk.SideBySide(f.config.FS, runs)
+	}
+	return &commits.Task{Run: run, Finish: func(err error) {
+		for i, task := range tasks {
+			task.Finish(cmp.Or(err, errs[i]))
+		}
+	}}
+}
+
+// Delete returns the task that deletes a closed channel's files, but for what former returns. If it cannot even mark them
+// as left, they are whole, and the channel is set aside. After any later failure the next start, join or deletion does the rest.
+func (f *Folder) Delete(id wire.ChannelID, name string, former func() (folder.Former, error), done func(error)) *commits.Task {
+	leftAt, whole := f.config.Store.Wall().UnixMilli(), true
+	run := func() error {
+		keep, err := former()
+		if err == nil {
+			keep.LeftAt = leftAt
+			whole, err = folder.Leave(f.config.FS, id, keep)
+		}
+		return err
+	}
+	return &commits.Task{Run: run, Finish: func(err error) {
+		f.clearAside(id)
+		f.config.Budget.LimitLeft(id)
+		if whole && err != nil {
+			f.aside = append(f.aside, Aside{id, name, err})
+		}
+		done(err)
+	}}
+}
+
+// DeleteUnopened is Delete for a channel that is set aside, or half deleted. For any other it returns nil.
+func (f *Folder) DeleteUnopened(id wire.ChannelID, done func(error)) *commits.Task {
+	fs := f.config.FS
+	if i := f.findAside(id); i >= 0 {
+		return f.Delete(id, f.aside[i].Name, func() (folder.Former, error) { return folder.FormerOfAside(fs, id) }, done)
+	}
+	if folder.HalfLeft(fs, id) {
+		return &commits.Task{Run: func() error { return folder.FinishLeaving(fs, id) }, Finish: done}
+	}
+	return nil
+}
