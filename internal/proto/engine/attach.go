@@ -127,7 +127,7 @@ func (c *Channel) tickAttaching() {
 		if err != nil {
 			a.done(err)
 		} else if list != nil {
-			if c.waiting = append(c.waiting, a.done); c.visitor != nil {
+			if c.writer.After(forApp(a.done)); c.visitor != nil {
 				c.visitor.Retry(c.now()) // the token may be a roomier one
 			}
 		}

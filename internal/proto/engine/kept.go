@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -97,5 +96,5 @@ func (c *Channel) storeKeptAt() mono.Time {
 // storeKept writes the settings as a chore, since nobody waits for them.
 func (c *Channel) storeKept() {
 	c.keptMoved, c.keptStoredAt = false, c.now()
-	c.chores.settings = folder.SettingsSteps(c.node.config.FS, c.settings)
+	c.writer.StoreSettingsLater()
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
@@ -184,7 +185,7 @@ func (p *pushed) Ask(now mono.Time, seat int, question []byte, done func(mono.Ti
 
 func (p *pushed) Save(rows [][]byte, anew bool, done func(mono.Time, error)) {
 	n := p.node
-	n.enqueue(n.now, func() *task {
+	n.commits.Enqueue(func() *commits.Task {
 		if p.left {
 			return nil
 		}
@@ -196,7 +197,7 @@ func (p *pushed) Save(rows [][]byte, anew bool, done func(mono.Time, error)) {
 			file.Size, err = file.SaveSubscriptions(n.config.FS, p.id)
 			return err
 		}
-		return &task{run: run, finish: func(err error) {
+		return &commits.Task{Run: run, Finish: func(err error) {
 			p.filed = file.Size
 			done(n.now, err)
 		}}
