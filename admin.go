@@ -25,7 +25,8 @@ var (
 	// ErrForbidden means that a role does not allow a call, or that the channel has no owner and so no roles.
 	ErrForbidden = policy.ErrForbidden
 	// ErrPartial means that a key's role was not lowered, or an invite not revoked, because this node may not know all that should stay.
-	ErrPartial = errors.New("this node may not know all that should stay")
+	// With [RedactAll] it means that the key was banned, but may have more posts than were erased.
+	ErrPartial = errors.New("this node may not know all posts and members")
 	// ErrUnknownInvite means that the node knows no invite with a key.
 	ErrUnknownInvite = policy.ErrUnknownInvite
 )
@@ -101,7 +102,7 @@ func (c *Channel) admitFleet(ctx context.Context, fleet wire.Key) error {
 	if !query(c, func(inner *engine.Channel) bool { return !inner.MayServe(fleet) }) {
 		return nil
 	}
-	return c.Admin().SetRole(ctx, Key(fleet), Reader)
+	return c.Admin().sign(ctx, func(s policy.Signer) ([]record.Draft, error) { return s.Grant(fleet, record.Reader) })
 }
 
 func (a Admin) move(introducers []string) error {
@@ -133,6 +134,7 @@ func Drop(posts ...PostID) LowerOption {
 }
 
 // RedactAll makes all of the key's posts void, and redacts those in this node's log, but for the ones named by [Keep].
+// If the node is not up to date, the call does that and then fails with [ErrPartial]: repeat it later.
 func RedactAll() LowerOption { return func(l *lowering) { l.erase = true } }
 
 // Except shuts out these keys although they had joined by the invite.
@@ -196,42 +198,53 @@ func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...Lower
 	draft := func(s policy.Signer) ([]record.Draft, error) {
 		return s.SetRole(wire.Key(key), record.Role(role), slices.Collect(maps.Keys(keep)))
 	}
-	drafts, err := a.try(draft)
+	if l.erase {
+		return a.purge(ctx, draft, func(m *wire.Message) bool { return Key(m.Author) == key && !keep[m.Post()] }, l.partial)
+	}
+	if _, err := a.try(draft); err != nil {
+		return err
+	}
+	synced := l.partial || c.Status().Synced || c.catchUp(ctx, isSynced)
+	drafts, err := a.try(draft) // the key's role may have changed meanwhile
+	if err == nil && len(drafts) > 0 && drafts[0].Kind == record.Lower && !l.partial {
+		err = c.checkWhole(synced, role < Writer)
+	}
+	if err == nil && role < Writer {
+		err = c.scan(ctx, func(m *wire.Message) bool { return Key(m.Author) == key }, func(h policy.Header, v engine.Verdict) {
+			if !v.Void && !slices.Contains(l.drop, PostID(h.Post)) {
+				keep[h.Post] = true
+			}
+		})
+	}
 	if err != nil {
 		return err
 	}
-	if len(drafts) > 0 && drafts[0].Kind == record.Lower && !l.erase {
-		if !l.partial {
-			err = c.checkWhole(ctx, role < Writer)
-		}
-		if err == nil && role < Writer {
-			err = c.scan(ctx, func(m *wire.Message) bool { return Key(m.Author) == key }, func(h policy.Header, v engine.Verdict) {
-				if !v.Void && !slices.Contains(l.drop, PostID(h.Post)) {
-					keep[h.Post] = true
-				}
-			})
-		}
-	}
-	if err == nil {
-		err = a.sign(ctx, draft)
-	}
-	if err != nil || !l.erase {
-		return err
-	}
-	if len(c.Status().Neighbours) > 0 { // they may have let in more before they heard
-		c.catchUp(ctx, func(Status) bool { return true })
-	}
-	return a.redact(ctx, nil, func(m *wire.Message) bool { return Key(m.Author) == key && !keep[m.Post()] })
+	return a.sign(ctx, draft)
 }
 
-func (c *Channel) checkWhole(ctx context.Context, history bool) error {
+func isSynced(s Status) bool { return s.Synced }
+
+func (c *Channel) checkWhole(synced, history bool) error {
 	switch s := c.Status(); {
 	case history && (s.Floor > 0 || s.Start.Index > 0 || s.Skipped > 0):
 		return fmt.Errorf("%w: it lacks some of the history", ErrPartial)
-	case !s.Synced && !c.catchUp(ctx, func(s Status) bool { return s.Synced }):
+	case !synced:
 		return fmt.Errorf("%w: it is not up to date", ErrPartial)
 	}
 	return nil
+}
+
+// purge signs a ban and then redacts the key's posts, with those that others let in before they heard of the ban.
+func (a Admin) purge(ctx context.Context, ban drafter, match func(*wire.Message) bool, partial bool) error {
+	synced := a.channel.Status().Synced // the key may be the only neighbour
+	if err := a.sign(ctx, ban); err != nil {
+		return err
+	}
+	synced = a.channel.catchUp(ctx, isSynced) || synced
+	if err := a.redact(ctx, nil, match); err != nil || synced || partial {
+		return err
+	}
+	return fmt.Errorf("%w: it has set the role and erased the posts that it has, but is not up to date", ErrPartial)
 }
 
 // Redact has every member erase the payloads of posts from its files, for good.

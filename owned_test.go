@@ -254,3 +254,28 @@ func TestRecordsCountAsDisk(t *testing.T) {
 		ann.Restart()
 	}
 }
+
+func TestAMuteReachesAMemberWhoseJoinTheModeratorHasNotSeen(t *testing.T) {
+	t.Parallel()
+	mod := FoundOwned(t)
+	inv := mod.Invite()
+	Check(mod.Pause())
+	rude := Join(t, inv)
+	wantRefusal(t, "a mute while paused", mod.Admin().SetRole(Context(t), rude.Node.Key(), skein.Reader), skein.ErrPartial)
+	Check(mod.Admin().SetRole(Context(t), rude.Node.Key(), skein.Reader, skein.Keep()))
+	Check(mod.Resume())
+	awaitRole(t, rude, skein.Reader)
+}
+
+func TestAPurgeThatMayHaveMissedPostsSaysSo(t *testing.T) {
+	t.Parallel()
+	mod := FoundOwned(t)
+	spammer := Join(t, mod.Invite())
+	spammer.Say("spam")
+	awaitShown(t, []string{"spam"}, mod)
+	Check(mod.Pause())
+	wantRefusal(t, "a purge while paused", mod.Admin().SetRole(Context(t), spammer.Node.Key(), skein.None, skein.RedactAll()), skein.ErrPartial)
+	awaitShown(t, []string{"(erased)"}, mod)
+	Check(mod.Resume())
+	awaitRole(t, spammer, skein.None)
+}

@@ -52,15 +52,22 @@ func (g Signer) SetRole(key wire.Key, role record.Role, keep []wire.PostID) ([]r
 	switch {
 	case max(present, role) >= g.rank || key == g.state.owner:
 		return nil, errRank
+	case role > present && role == record.Reader && !slices.ContainsFunc(g.state.about[key], (*act).mutes):
+		// The key may be writing under a join that the signer has yet to see.
+		grant, err := g.Grant(key, role)
+		return append(g.lower(key, role, keep, nil), grant...), err
 	case role > present:
-		return g.raise(key, role)
+		return g.Grant(key, role)
 	case role == present && role >= record.Writer:
 		return nil, nil
 	}
 	return g.lower(key, role, keep, nil), nil
 }
 
-func (g Signer) raise(key wire.Key, role record.Role) ([]record.Draft, error) {
+func (a *act) mutes() bool { return a.lowers() && a.Role < record.Writer }
+
+// Grant drafts the record that gives a key at least a role, which must be below the signer's.
+func (g Signer) Grant(key wire.Key, role record.Role) ([]record.Draft, error) {
 	d := record.Draft{Kind: record.Grant, Under: g.Under, Subject: key, Role: role}
 	for _, a := range g.state.about[key] {
 		switch {
