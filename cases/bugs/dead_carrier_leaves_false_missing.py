@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Default settings, seven members. Three write 120 messages a second, and every app calls Sync now and then. The carrier's uplink drops to 300 kbit/s
 for 1.5 s, and then the carrier dies for good. It has no unconfirmed message of its own. The authors publish again, and every member gets every message.
-Right (docs/api.md: Missing is what messages wait for): a minute later nothing is missing, and Sync works.
+Right (docs/retention.md: Missing is what messages wait for): a minute later nothing is missing, and Sync works.
 With `control` no app calls Sync before the end."""
 import os, sys
 sys.dont_write_bytecode = True

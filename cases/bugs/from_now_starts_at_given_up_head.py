@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Default settings, three members. A writes 100 messages while paused, is online just long enough to answer a Sync of B, and sleeps. The app of B gives up
 the head of A. Then F joins from now, and C writes 20 messages. At last A wakes, and its 100 messages spread for the first time.
-Right (docs/retention.md: "All that it does not cover is delivered unmarked, also a message that an absent author wrote before the join"):
+Right (docs/protocol.md, Forgetting: what the borrowed cut does not cover is delivered unmarked, however old):
 F has all 120, none marked late. With `control` the app of B gives nothing up."""
 import os, sys
 sys.dont_write_bytecode = True

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Default settings, four members. A writes while paused, is online just long enough to answer a Sync of B, and sleeps. B reports the head of A missing, and
 its app gives that up, as the manual says. No message anywhere cites it. C and D were synced, and never asked A. Then a member joins from now.
-Right (docs/api.md: Missing is what messages wait for): Sync works at C, D and the newcomer. With `control` the app of B gives nothing up."""
+Right (docs/retention.md: Missing is what messages wait for): Sync works at C, D and the newcomer. With `control` the app of B gives nothing up."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Five members, and three of them (X, R, S) have a limit of 100 MB, which they never reach. A long question reaches only H, and its follow-up reaches all.
 The author goes for good, and H sleeps. X, R and S report the question missing, and only the app of X gives it up. Two minutes later X sleeps, and H is back.
-Right (docs/retention.md: "An ID that apps have given up counts only once all the neighbours have"): R and S give nothing up, and get
+Right (docs/protocol.md: "An ID that apps have given up counts only once all the neighbours have"): R and S give nothing up, and get
 the question from H, before its follow-up. With `control` the app of X does nothing. With `keepers` nobody has a limit, the app of R gives up
 a minute after that of X, and R must get the question late."""
 import os, sys

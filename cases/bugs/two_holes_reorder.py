@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two members hold 60 messages of one author. The records of the 10th and the 40th go bad on both disks. The apps give up what is missing.
 
-Right: the other messages, all whole on the member's own disk, come back in order and unmarked (docs/retention.md: gaps "are given up from
+Right: the other messages, all whole on the member's own disk, come back in order and unmarked (docs/protocol.md: gaps "are given up from
 the lowest, each after all that is parked under it has been delivered"). With `control` only the 10th goes bad."""
 import os, sys
 sys.dont_write_bytecode = True
