@@ -32,7 +32,7 @@ var (
 )
 
 // catchUpWait is how long a moderator's call waits for the node to be up to date.
-const catchUpWait = 2 * time.Second
+const catchUpWait = 4 * time.Second
 
 // Admin moderates an owned channel. Each call returns once its records are on this node's disk, from where they spread
 // like messages. After an error or a crash, repeat the call.
@@ -152,7 +152,7 @@ func loweringOf(options []LowerOption) (l lowering) {
 func wirePost(p PostID) wire.PostID { return wire.PostID(p) }
 
 // Revoke closes an invite. The members that this node knows to have used it stay, and any other is shut out.
-// So it fails with [ErrPartial] unless the node has its neighbours' records.
+// So it fails with [ErrPartial] unless the node is up to date.
 func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) error {
 	l := loweringOf(options)
 	draft := func(s policy.Signer) ([]record.Draft, error) {
@@ -162,12 +162,13 @@ func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) e
 		return err
 	}
 	if !l.partial && !a.channel.catchUp(ctx, func(s Status) bool { return s.RecordsSynced }) {
-		return fmt.Errorf("%w: it has yet to hear from its neighbours who has joined", ErrPartial)
+		return fmt.Errorf("%w: it has yet to hear who has joined", ErrPartial)
 	}
 	return a.sign(ctx, draft)
 }
 
-// catchUp compares with the neighbours, and reports whether the status soon meets a test.
+// catchUp syncs, and reports whether the status soon meets a test. If the channel has keepers they must end the sync,
+// since the neighbours may all lack a kept message.
 func (c *Channel) catchUp(ctx context.Context, enough func(Status) bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 	defer cancel()
@@ -175,7 +176,11 @@ func (c *Channel) catchUp(ctx context.Context, enough func(Status) bool) bool {
 		c.inner.Stay(now)
 		return nil
 	})
-	_ = c.Sync(ctx) // the status tells
+	if !c.hasKeepers() {
+		_ = c.Sync(ctx) // the status tells
+	} else if _, err := c.SyncBy(ctx, ByKeepers); err != nil {
+		return false
+	}
 	for status := range c.Watch(ctx) {
 		if enough(status) {
 			return true
@@ -204,7 +209,7 @@ func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...Lower
 	if _, err := a.try(draft); err != nil {
 		return err
 	}
-	synced := l.partial || c.Status().Synced || c.catchUp(ctx, isSynced)
+	synced := l.partial || c.needsNoCatchUp() || c.catchUp(ctx, isSynced)
 	drafts, err := a.try(draft) // the key's role may have changed meanwhile
 	if err == nil && len(drafts) > 0 && drafts[0].Kind == record.Lower && !l.partial {
 		err = c.checkWhole(synced, role < Writer)
@@ -222,6 +227,10 @@ func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...Lower
 	return a.sign(ctx, draft)
 }
 
+func (c *Channel) hasKeepers() bool { return query(c, (*engine.Channel).Visits) }
+
+func (c *Channel) needsNoCatchUp() bool { return !c.hasKeepers() && c.Status().Synced }
+
 func isSynced(s Status) bool { return s.Synced }
 
 func (c *Channel) checkWhole(synced, history bool) error {
@@ -236,7 +245,7 @@ func (c *Channel) checkWhole(synced, history bool) error {
 
 // purge signs a ban and then redacts the key's posts, with those that others let in before they heard of the ban.
 func (a Admin) purge(ctx context.Context, ban drafter, match func(*wire.Message) bool, partial bool) error {
-	synced := a.channel.Status().Synced // the key may be the only neighbour
+	synced := a.channel.needsNoCatchUp() // the key may be the only neighbour
 	if err := a.sign(ctx, ban); err != nil {
 		return err
 	}

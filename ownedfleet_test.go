@@ -42,3 +42,18 @@ func TestKeepersAloneAdmitBanAndRedact(t *testing.T) {
 		Eventually(t, "a keeper to erase the payload", func() bool { return !(&Member{Dir: dir}).Stores(inv, illegal) })
 	}
 }
+
+func TestLoweringInAKeptChannelNeedsTheKeepersWord(t *testing.T) {
+	t.Parallel()
+	ctx, mod := Context(t), FoundOwned(t)
+	fleet := StartFleet(t, "")
+	Check(mod.AttachFleet(ctx, fleet.Pass))
+	member := Join(t, mod.Invite())
+	member.Say("hello")
+	awaitShown(t, []string{"hello"}, mod)
+	for _, keeper := range fleet.Keepers[1:] {
+		Check(keeper.Close())
+	}
+	wantRefusal(t, "a revocation", mod.Admin().Revoke(ctx, mod.Invite().Key()), skein.ErrPartial)
+	wantRefusal(t, "a ban", mod.Admin().SetRole(ctx, member.Node.Key(), skein.None), skein.ErrPartial)
+}
