@@ -5,6 +5,7 @@
 package fleet
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/format/hosts"
@@ -133,8 +135,14 @@ func (l *List) Sign(operator ed25519.PrivateKey) error {
 	return nil
 }
 
+// lastParsed is shared by all who parse the same bytes. Each channel stores its list, and nearly all have the same one.
+var lastParsed atomic.Pointer[List]
+
 // ParseList decodes a list, and checks that the fleet which it names has signed it.
 func ParseList(raw []byte) (*List, error) {
+	if l := lastParsed.Load(); l != nil && bytes.Equal(l.Raw, raw) {
+		return l, nil
+	}
 	l := &List{Raw: slices.Clone(raw)}
 	r := wire.NewReader(unsigned(raw))
 	r.Fill(l.Fleet[:])
@@ -159,6 +167,7 @@ func ParseList(raw []byte) (*List, error) {
 	if err := l.check(); err != nil {
 		return nil, err
 	}
+	lastParsed.Store(l)
 	return l, nil
 }
 
