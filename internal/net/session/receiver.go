@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -106,7 +105,8 @@ func (v *receiver) readChunks(r *wire.Reader, deliver func(call uint64, message 
 
 // assemble reads a part of a message, and returns the message if that was the last.
 func (v *receiver) assemble(call uint64, r *wire.Reader) []byte {
-	total, c := r.Count(MaxMessage), chunk{r.Count(MaxMessage), bytes.Clone(r.Sized())}
+	total, c := r.Count(MaxMessage), chunk{r.Count(MaxMessage), r.Sized()}
+	c.data = append(newBuffer(len(c.data)), c.data...)
 	if v.partial == nil {
 		v.partial = map[uint64]*partial{}
 	}
@@ -126,6 +126,7 @@ func (v *receiver) assemble(call uint64, r *wire.Reader) []byte {
 	message := make([]byte, total)
 	for _, c := range p.chunks {
 		copy(message[min(c.offset, total):], c.data)
+		freeBuffer(c.data)
 	}
 	return message
 }

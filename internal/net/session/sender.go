@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -62,6 +63,23 @@ type segment struct {
 	first, last uint32
 }
 
+// fullBuffers serves the segments of long messages at both ends, which would otherwise leave as much garbage as they carry.
+var fullBuffers = sync.Pool{New: func() any { return new([segmentSize]byte) }}
+
+// newBuffer returns an empty one with room for size bytes, and hardly more.
+func newBuffer(size int) []byte {
+	if size < segmentSize-chunkHeader || size > segmentSize {
+		return make([]byte, 0, size)
+	}
+	return fullBuffers.Get().(*[segmentSize]byte)[:0]
+}
+
+func freeBuffer(b []byte) {
+	if cap(b) == segmentSize {
+		fullBuffers.Put((*[segmentSize]byte)(b[:segmentSize]))
+	}
+}
+
 // ack is what each packet says of those that its sender has had.
 type ack struct {
 	// newest is their highest counter, and got their number.
@@ -100,7 +118,7 @@ func (s *sender) idle() bool { return len(s.queue)+len(s.flight) == 0 }
 
 // cut makes the next segment, with up to room bytes of chunks.
 func (s *sender) cut(room int) *segment {
-	seg := &segment{number: s.numbered, chunks: make([]byte, 0, max(0, min(room, s.queued+len(s.queue)*usualChunkHeader)))}
+	seg := &segment{number: s.numbered, chunks: newBuffer(max(0, min(room, s.queued+len(s.queue)*usualChunkHeader)))}
 	for len(s.queue) > 0 {
 		m := &s.queue[0]
 		to := len(m.message)
@@ -154,12 +172,16 @@ func (s *sender) acknowledged(now mono.Time, a ack) {
 	}
 	before, queueing := len(s.flight), false
 	s.flight = slices.DeleteFunc(s.flight, func(seg *segment) bool {
+		if !a.covers(seg.number) {
+			return false
+		}
 		// The first segment may be a welcome, which is acknowledged only when the caller has something to say.
-		if a.covers(seg.number) && seg.number > 0 && uint64(seg.first) <= a.newest && a.newest <= uint64(seg.last) {
+		if seg.number > 0 && uint64(seg.first) <= a.newest && a.newest <= uint64(seg.last) {
 			s.measure(now.Sub(seg.sentAt))
 			queueing = now.Sub(seg.sentAt) > s.shortest+queueTarget
 		}
-		return a.covers(seg.number)
+		freeBuffer(seg.chunks)
+		return true
 	})
 	count := float64(before - len(s.flight))
 	if count > 0 {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -140,15 +139,12 @@ func (c *Channel) tickAttaching() {
 
 // loadFleet takes the list in the settings. A node's channels mostly have the same, which is then checked once.
 func (c *Channel) loadFleet() {
-	n, raw := c.node, c.settings.Fleet.List
-	if len(raw) == 0 {
+	if len(c.settings.Fleet.List) == 0 {
 		return
 	}
-	if n.loaded == nil || !bytes.Equal(n.loaded.Raw, raw) {
-		n.loaded, _ = fleet.ParseList(raw) // without it, the member learns it again from a neighbour
-	}
-	if n.loaded != nil {
-		c.useFleet(n.loaded)
+	if list, err := fleet.ParseList(c.settings.Fleet.List); err == nil { // without it, the member learns it again from a neighbour
+		c.settings.Fleet.List = list.Raw
+		c.useFleet(list)
 	}
 }
 

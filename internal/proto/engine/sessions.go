@@ -19,8 +19,7 @@ type calling struct {
 	host       KeeperHost   // nil but on a keeper
 	pushSender *push.Sender // nil unless it also has a gateway
 	allowance  visit.Allowance
-	// loaded is the last list that was read from settings, and relisting the call for a newer one, or nil.
-	loaded    *fleet.List
+	// relisting is the call for a newer list, or nil.
 	relisting *session.Call
 }
 

@@ -79,7 +79,11 @@ func readCompact(r *wire.Reader, channel wire.ChannelID) [][]byte {
 			}
 			raws[i] = append(append(raws[i], before...), [2][]byte{parsed[at].ID.Hash[:], parsed[at].Publisher[:]}[hole%2]...)
 		}
-		raws[i] = append(raws[i], r.Sized()...)
+		if rest := r.Sized(); raws[i] == nil {
+			raws[i] = rest
+		} else {
+			raws[i] = append(raws[i], rest...)
+		}
 	}
 	return raws
 }

@@ -172,7 +172,7 @@ func (c copies) parseEntry(half []byte, offset int64) (e entry, ok bool) {
 		}
 		for _, from := range c {
 			if body := from[e.end:][:length]; it.parts == nil && checksum(0, body) == sum {
-				it.parts = [][]byte{body}
+				it.parts = [][]byte{bytes.Clone(body)}
 			}
 		}
 		e.items, e.end = append(e.items, it), e.end+length

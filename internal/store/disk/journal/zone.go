@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -179,10 +180,15 @@ func (f *found) last() head {
 	return f.entries[len(f.entries)-1].head
 }
 
+var zoneBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // readZone fails if neither half will give some page.
 func readZone(file disk.File) (f found, err error) {
 	half := powerOfTwoFrom(min(max(file.Size(), 2*minZone), 2*maxZone)) / 2
-	c, bad := copies{make([]byte, half), make([]byte, half)}, map[int64]bool{}
+	room := zoneBuffers.Get().(*[]byte)
+	defer zoneBuffers.Put(room)
+	*room = append((*room)[:0], make([]byte, 2*half)...)
+	c, bad := copies{(*room)[:half], (*room)[half:]}, map[int64]bool{}
 	for i, data := range c {
 		if _, err := file.ReadAt(data, int64(i)*half); err == nil {
 			continue
