@@ -144,3 +144,10 @@ func (p *Pipeline) Close(writes []disk.SyncFunc) error {
 	}
 	return err
 }
+
+// Notify tells all who wait for a write how it has ended.
+func Notify(waiting []func(error), err error) {
+	for _, done := range waiting {
+		done(err)
+	}
+}

@@ -173,9 +173,7 @@ func (w *Writer) finish(p *part) {
 	if p.Roll != nil {
 		w.channel.RollNoted(errors.Join(p.err, p.rollErr))
 	}
-	for _, done := range p.waiting {
-		done(errors.Join(p.err, p.settingsErr))
-	}
+	Notify(p.waiting, errors.Join(p.err, p.settingsErr))
 	if p.commit != nil {
 		w.finishStore(p)
 	}

@@ -4,7 +4,7 @@ import "kestrel.example/skein/internal/store"
 
 // Ahead returns what a Read or a ReadBefore of count entries would take from the disk, or nil.
 func (c *Channel) Ahead(p store.Position, count int, backward bool) *store.Ahead {
-	switch index := c.visible(p).Index; {
+	switch index := c.Place(p).In.Index; {
 	case c.left || c.cutting:
 		return nil
 	case backward && index <= c.First().Index+1:

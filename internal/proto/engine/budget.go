@@ -50,14 +50,6 @@ func (n *Node) shareBudget(now mono.Time) {
 	}
 }
 
-// recordBytes returns what an owned channel's records take. They are never trimmed, and must not squeeze out all history.
-func (c *Channel) recordBytes() int64 {
-	if c.owned == nil {
-		return 0
-	}
-	return c.owned.book.Bytes()
-}
-
 // journalRoom is the most that the journal takes for a channel whose history has no byte limit.
 const journalRoom = 4 << 20
 

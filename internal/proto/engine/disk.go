@@ -38,7 +38,7 @@ type DiskStatus struct {
 
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
 func (c *Channel) diskFault() error {
-	if fault := cmp.Or(c.store.Fault(), c.writer.SettingsErr(), c.owned.fault(), c.node.commits.Hung(), c.disk.unread, c.node.folder.Unread()); fault != nil {
+	if fault := cmp.Or(c.store.Fault(), c.writer.SettingsErr(), c.owned.Fault(), c.node.commits.Hung(), c.disk.unread, c.node.folder.Unread()); fault != nil {
 		return cmp.Or(c.disk.told, fault)
 	}
 	return nil
@@ -136,9 +136,4 @@ func (c *Channel) Get(id wire.ID) (store.Entry, error) {
 }
 
 // Unconfirmed returns the saved, unconfirmed message with an ID, or nil.
-func (c *Channel) Unconfirmed(id wire.ID) *wire.Message {
-	if b, saved := c.outbox.Find(id); saved {
-		return &b.Messages[0]
-	}
-	return nil
-}
+func (c *Channel) Unconfirmed(id wire.ID) *wire.Message { return c.held.Unconfirmed(id) }

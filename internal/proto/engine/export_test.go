@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
@@ -37,9 +38,6 @@ func (c *Channel) PollAuthor(now mono.Time, author uint16, holds bool) {
 // Logged reports whether id has been delivered.
 func (c *Channel) Logged(id wire.ID) bool { return c.store.Has(id) }
 
-// Withhold treats logged messages as written while cut off.
-func (c *Channel) Withhold(ids ...wire.ID) { c.withheld = ids }
-
 // Listed returns the first page of a listing for a neighbour, and Serves whether one can fetch an ID.
 func (c *Channel) Listed(room int) ([]wire.ID, error) {
 	return (*member)(c).List(wire.ID{}, wire.MaxHeight, make([]wire.ID, 0, room))
@@ -48,3 +46,16 @@ func (c *Channel) Listed(room int) ([]wire.ID, error) {
 func (c *Channel) Serves(id wire.ID) bool { return c.servable(id) != nil }
 
 func (c *Channel) Roll() folder.Roll { return c.roll.Roll }
+
+// Log delivers a bundle. If withheld, it is a message that this member has written while cut off.
+func (c *Channel) Log(b *wire.Bundle, withheld bool) {
+	if withheld {
+		c.outbox.Restore(b, false)
+		c.held.Withhold(1, true, c.keepOwn)
+		c.held.Withhold(mono.Time(time.Minute), true, c.keepOwn)
+	} else {
+		c.keepOwn(b)
+	}
+	c.touch()
+	c.node.settle()
+}

@@ -100,7 +100,7 @@ func (c *Channel) linksToPhones() bool {
 func (c *Channel) Mending() bool { return (*enrolled)(c).Mending() }
 
 // DiskBytes is that of the status.
-func (c *Channel) DiskBytes() int64 { return c.store.Bytes() + c.recordBytes() }
+func (c *Channel) DiskBytes() int64 { return c.store.Bytes() + c.owned.Bytes() }
 
 // Had reports whether id has been in the log on disk, or was given up.
 func (c *Channel) Had(id wire.ID) bool { return !c.cutting && (c.log().Had(id) || c.store.GivenUp(id)) }
@@ -148,7 +148,7 @@ func (c *Channel) SeekLinks() {
 
 // tickResting links a keeper's channel to its siblings once it has use for more than their polls. Most never have.
 func (c *Channel) tickResting() {
-	if !c.resting || len(c.peers()) == 0 && c.owned == nil && !c.settings.Departing && !c.isRecovering() && !c.Mending() && len(c.wanted())+len(c.graph.Gaps()) == 0 {
+	if !c.resting || len(c.peers()) == 0 && c.owned == nil && !c.settings.Departing && !c.isRecovering() && !c.Mending() && len(c.mender.Wanted())+len(c.graph.Gaps()) == 0 {
 		return
 	}
 	// One that joins gives up what is missing by itself. This one has long had all that its siblings have.
@@ -179,7 +179,7 @@ func (c *Channel) FetchFrom(sibling fleet.Keeper, heads []wire.ID) (linked bool)
 
 // overQuota returns why a keeper does not log a bundle. To the members it is one whose disk is full.
 func (c *Channel) overQuota(b *wire.Bundle) error {
-	if k := c.node.keeper; k != nil && b.ID.Height > c.siblingsTop && !c.refilling {
+	if k := c.node.keeper; k != nil && b.ID.Height > c.siblingsTop && !c.mender.Refilling() {
 		if refusal := k.RefusesDeposit(c); refusal != 0 {
 			return fmt.Errorf("%w: %w", disk.ErrFull, refusal)
 		}

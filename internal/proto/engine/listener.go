@@ -17,7 +17,7 @@ type listener Channel
 
 func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	c, now := (*Channel)(l), l.node.now
-	if c.left || c.owned.hidesUp(peer) {
+	if c.left || c.owned.HidesUp(peer) {
 		return
 	}
 	c.roll.Up(now, peer)
@@ -32,7 +32,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 		c.noteWrittenAway()
 	}
 	c.election.Up(now, peer)
-	c.tellMove()
+	c.moves.Tell(c.now())
 	c.tellFleet()
 	c.spreader.Up(now, peer)
 	c.queue.Up(now)
@@ -44,7 +44,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	if c.left {
 		return
 	}
-	if c.queue.Down(peer); c.owned.hidesDown(peer) {
+	if c.queue.Down(peer); c.owned.HidesDown(peer) {
 		return
 	}
 	c.fetcher.Down(now, peer)
@@ -57,7 +57,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.syncer.Down(now, peer)
 	c.history.Down(now, peer)
 	c.election.Down(now, peer)
-	c.editions.Reset(peer)
+	c.moves.Down(peer)
 	c.herald.Down(peer)
 	c.spreader.Down(now, peer)
 	c.neighboursChanged()
@@ -86,7 +86,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 	if c.left || c.cutting {
 		return
 	}
-	if c.touch(); c.owned.hidesPacket(from, frames) {
+	if c.touch(); c.owned.HidesPacket(from, frames) {
 		return
 	}
 	c.node.addition().Packet(c.now(), from, c.queue)
@@ -98,15 +98,15 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 		kind := frame.Kind(r.Byte())
 		if kind >= frame.FirstSized {
 			if body := r.Sized(); r.Err() == nil {
-				c.owned.receive(from, kind, body)
+				c.owned.Receive(from, kind, body)
 				c.receiveFleet(from, kind, body)
 				c.node.addition().Frame(from, kind, body)
 			}
 			continue
 		}
 		taken := peer != nil && !from.Along &&
-			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveKeeping(kind, peer, &r) || c.receiveMoving(kind, peer, &r) ||
-				c.receiveDoubting(kind, peer, &r))
+			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveKeeping(kind, peer, &r) || c.moves.Receive(c.now(), kind, peer, &r) ||
+				c.doubted.Receive(c.now(), kind, peer, &r))
 		if !taken && !c.receiveCarrying(kind, from, &r) {
 			r.Fail()
 		}

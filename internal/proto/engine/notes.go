@@ -18,7 +18,7 @@ func (c *Channel) noteLosses() {
 	note, _ := folder.LoadLastSent(fs, c.id) // without it, the member does not know its last message
 	noted, err := folder.LoadHeads(fs, c.id)
 	c.recovery.Examine(c.now(), recovery.Evidence{
-		Losses: c.store.Losses(), Note: note, Kept: len(c.outbox.After(wire.ID{Height: note.Lowest}, note.Unconfirmed)), Orphaned: c.orphaned(),
+		Losses: c.store.Losses(), Note: note, Kept: len(c.outbox.After(wire.ID{Height: note.Lowest}, note.Unconfirmed)), Orphaned: c.mender.Orphaned(),
 		Heads: noted, HeadsUnread: err != nil, HeadsCoverReads: !c.settings.Sent && folder.HeadsCoverReads(fs, c.id),
 	})
 	// The app may read what a commit had written before a kill, or an earlier release.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/folder"
@@ -9,40 +8,13 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/recovery"
+	"kestrel.example/skein/internal/proto/holdings"
 	"kestrel.example/skein/internal/store"
-)
-
-// A member that leaves keeps the heads of its log, which cover all that its app has sent or read. If it joins again it
-// recovers until it has them back, so that its next message follows the old ones.
-
-const (
-	// maxFollows bounds the former heads that a message cites besides those of the log.
-	maxFollows = 64
-	// maxFormerHeads bounds those that are waited for. Honest members fold more.
-	maxFormerHeads = 4 * maxHeads
 )
 
 // former returns what the folder keeps when it leaves.
 func (c *Channel) former() (former folder.Former, err error) {
-	former = c.settings.Former()
-	heads := c.spreadHeads()
-	former.KnowsLast = !c.isRecovering() || c.settings.Recovery.KnowsLast
-	former.Dropped = c.outbox.Last() != nil || former.Dropped && c.isRecovering()
-	if c.leavesLastCopy() {
-		former.GoneUnder = max(former.GoneUnder, c.store.Top()+1)
-		// A member that is leaving too may yet have the others, so they are searched for. What has expired is not cited.
-		heads = slices.DeleteFunc(heads, func(id wire.ID) bool { return c.store.Lookup(id) == store.Forgotten })
-	} else if !c.isRecovering() { // heights have begun again since, and these are not gone
-		former.GoneUnder = 0
-	}
-	former.Follows = recovery.Highest(maxFollows, heads, c.follows())
-	former.Expired = slices.DeleteFunc(slices.Clone(former.Follows), func(id wire.ID) bool {
-		return c.store.Lookup(id) != store.Forgotten && (c.store.Has(id) || !slices.Contains(former.Expired, id))
-	})
-	former.Awaited = slices.DeleteFunc(recovery.Highest(maxFormerHeads, heads, former.Awaited, former.Expired), func(id wire.ID) bool {
-		return c.store.GivenUp(id) && !c.store.Has(id)
-	})
+	former = c.held.Former(holdings.Departure{Self: c.node.Key(), Matched: c.syncer.Matched(), LastCopy: c.leavesLastCopy()})
 	former.Holders = c.holdersOf(former.Awaited)
 	former.Keys, err = c.store.KeepKeys()
 	return former, err
@@ -51,7 +23,7 @@ func (c *Channel) former() (former folder.Former, err error) {
 // askFloors has the neighbours of a leaver say whether its heads have expired there too, which they do not tell unasked.
 // The departure does not wait for that.
 func (c *Channel) askFloors() {
-	if slices.ContainsFunc(c.store.Heads(), (*enrolled)(c).Trimmed) {
+	if slices.ContainsFunc(c.store.Heads(), c.held.Trimmed) {
 		c.syncer.Request(c.now())
 	}
 }
@@ -75,54 +47,6 @@ func (c *Channel) holdersOf(heads []wire.ID) []link.MemberID {
 func (c *Channel) leavesLastCopy() bool {
 	stays := func(p *mesh.Peer) bool { return !c.roll.Gone(p.Contact().ID) }
 	return c.settings.Departing && !c.Owes() && !c.roll.Inherited() && !c.unreached() && !slices.ContainsFunc(c.peers(), stays)
-}
-
-// spreadHeads returns IDs that cover the log, but for what nobody else may have: to wait for that could be in vain. A bundle
-// that the member has packed gives way to its messages, which their authors publish again if it did not get out.
-func (c *Channel) spreadHeads() (heads []wire.ID) {
-	if c.outbox.Last() == nil && c.syncer.Matched() {
-		return slices.Clone(c.store.DurableHeads())
-	}
-	covered := map[wire.ID]bool{}
-	// The highest comes first, so whatever covers an ID has been seen before it.
-	for open := recovery.Highest(math.MaxInt, c.store.DurableHeads()); len(open) > 0; {
-		id := open[len(open)-1]
-		open = open[:len(open)-1]
-		b, _ := c.outbox.Find(id)
-		if b == nil {
-			b = c.store.Get(id)
-		}
-		if b != nil && !covered[id] && c.mayBeOnlyHere(b) {
-			inside := slices.DeleteFunc(slices.Clone(b.Contents.Messages), func(m wire.ID) bool { return m == id })
-			open = recovery.Highest(math.MaxInt, open, b.Cites, inside)
-			continue
-		}
-		if !covered[id] {
-			heads = append(heads, id)
-		}
-		if b != nil {
-			for _, under := range slices.Concat(b.Cites, b.Contents.Messages) {
-				covered[under] = true
-			}
-		}
-	}
-	return heads
-}
-
-// mayBeOnlyHere reports whether b is an unconfirmed message of this member's, or a bundle that it has packed.
-func (c *Channel) mayBeOnlyHere(b *wire.Bundle) bool {
-	return b.Publisher == c.node.Key() && (!b.Solo() || c.Unconfirmed(b.ID) != nil)
-}
-
-// follows returns the former heads that a new message must cite, since the log's own do not cover them. One that was
-// given up is cited only if a neighbour's cut shows that members have had it. Otherwise all would wait for it.
-func (c *Channel) follows() []wire.ID {
-	if c.settings.Sent { // its first message has cited them
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(c.settings.Follows), func(id wire.ID) bool {
-		return c.store.Durable(id) || c.store.GivenUp(id) && c.store.Waived().Cut.Top() < id.Height
-	})
 }
 
 // precedesStart takes a former head that a member from now has fetched, if that is part of the history which it skips.

@@ -30,7 +30,7 @@ func (c *Channel) noticeOwn(b *wire.Bundle) {
 	key := c.node.Key()
 	for i := range b.Messages {
 		m := &b.Messages[i]
-		if m.Author != key || !c.forgot(m.ID) {
+		if m.Author != key || !c.held.Forgot(m.ID) {
 			continue
 		}
 		if c.settings.Wrote(m, key) {

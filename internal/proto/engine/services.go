@@ -22,3 +22,13 @@ func (s *services) ReviewIn(after time.Duration) { (*Channel)(s).planUpkeep(afte
 func (s *services) StoreClosed() bool { return s.left || s.cutting }
 
 func (s *services) Readable() { (*Channel)(s).emit(Event{Kind: Readable}) }
+
+func (s *services) RetryLaterIf(err error) { (*Channel)(s).retryLaterIf(err) }
+
+func (s *services) WatchGaps() { (*Channel)(s).watchGaps() }
+
+func (s *services) ReviewGaps() { (*Channel)(s).planReview() }
+
+func (s *services) Wall() time.Time { return s.node.config.Wall() }
+
+func (s *services) Unreached() bool { return (*Channel)(s).unreached() }

@@ -47,7 +47,7 @@ func (c *Channel) trim() {
 	t.EndSparing(now, c.settings.RetainAge)
 	hold := t.Hold(now, end, c.oldestUnconfirmed())
 	// Trimmed, such a record would pass for history that others have had.
-	if c.unconfirmedIsDamaged() || c.isRecovering() && len(c.store.Damaged()) > 0 {
+	if c.mender.UnconfirmedIsDamaged() || c.isRecovering() && len(c.store.Damaged()) > 0 {
 		hold.UpTo = 0
 		c.planUpkeep(history.ReadingTime)
 	}
@@ -55,7 +55,7 @@ func (c *Channel) trim() {
 		hold.UpTo = min(hold.UpTo, t.awaitedEnd)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.node.budget.LogLimit(c.store, c.settings.RetainBytes, c.recordBytes()), Age: c.settings.RetainAge,
+		Bytes: c.node.budget.LogLimit(c.store, c.settings.RetainBytes, c.owned.Bytes()), Age: c.settings.RetainAge,
 		UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
 	}))
 	c.proveLog()

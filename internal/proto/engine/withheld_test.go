@@ -1,10 +1,8 @@
 package engine_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
@@ -14,19 +12,27 @@ import (
 func TestWithheldMessagesAreNeitherListedNorServed(t *testing.T) {
 	h := newHermit(t, memdisk.New())
 	c := h.join(wire.Secret{1})
-	var ids []wire.ID
-	for i := range 10 {
-		ids = append(ids, h.say(c, fmt.Sprint(i)))
-		h.run(time.Second)
+	var shown []wire.ID
+	for i := range 4 {
+		b := wire.NewSolo(c.ID(), oldKey, wire.Nonce{}, shown[max(0, i-1):], nil)
+		c.Log(b, false)
+		shown = append(shown, b.ID)
 	}
-	c.Withhold(ids[1:7]...)
-	shown := slices.Concat(ids[:1], ids[7:])
+	var withheld []*wire.Bundle // of one height, so that whole pages hold nothing else
+	for i := range byte(6) {
+		withheld = append(withheld, wire.NewSolo(c.ID(), oldKey, wire.Nonce{1, i}, shown[:1], nil))
+	}
+	slices.SortFunc(withheld, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
+	for _, b := range withheld {
+		c.Log(b, true)
+	}
+	h.commit()
 	for room := 1; room <= 6; room++ {
 		if listed, err := c.Listed(room); err != nil || !slices.Equal(listed, shown[:min(room, len(shown))]) {
 			t.Errorf("with room for %d, it lists %v, %v", room, listed, err)
 		}
 	}
-	if !c.Serves(ids[0]) || c.Serves(ids[1]) {
-		t.Errorf("it serves a published message: %v, and a withheld one: %v", c.Serves(ids[0]), c.Serves(ids[1]))
+	if !c.Serves(shown[0]) || c.Serves(withheld[0].ID) {
+		t.Errorf("it serves a published message: %v, and a withheld one: %v", c.Serves(shown[0]), c.Serves(withheld[0].ID))
 	}
 }

@@ -1,0 +1,55 @@
+package horizon
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/fetch"
+)
+
+// Under its horizon or its start a member does not compare logs, since it would fetch all that history. But a long, new branch
+// there, as after a partition, must come faster than one message a round trip, or its holders trim it first. So once a few
+// of its bundles have proved new, the member has the heights just under them listed, and twice as many each time.
+
+const (
+	// lowWalk is how many are fetched one by one first. A returning author's few old cites so list nothing.
+	lowWalk = 4
+	// lowDepth is the most heights that are listed at once, and so bounds the trimmed history that is fetched in vain.
+	lowDepth = 4096
+	// lowPause is after how long with no such bundle the next is of another branch.
+	lowPause = 10 * time.Second
+)
+
+// lowBranch counts the bundles under the horizon that were fetched and parked, the last at cameAt.
+type lowBranch struct {
+	count  int
+	cameAt mono.Time
+}
+
+// NoteLowBranch takes each arrival, once it has been delivered or parked.
+func (h *Horizon) NoteLowBranch(now mono.Time, a *fetch.Arrival) {
+	if b := a.Bundle; !a.Asked || b.ID.Height >= h.store.FetchFrom() || !h.graph.Holds(b.ID) || h.store.InSkipped(b) {
+		return
+	}
+	if now.Sub(h.low.cameAt) > lowPause {
+		h.low.count = 0
+	}
+	h.low.count, h.low.cameAt = h.low.count+1, now
+}
+
+// BesideLowBranch reports whether a is trimmed or skipped history that has only come because it was listed.
+func (h *Horizon) BesideLowBranch(a *fetch.Arrival) bool {
+	b := a.Bundle
+	return a.Listed && b.ID.Height < h.store.FetchFrom() && !h.held.Holds(b.ID) && h.store.InSkipped(b) && !h.store.GivenUp(b.ID) &&
+		!h.graph.Awaits(b.ID) && !slices.ContainsFunc(b.Contents.Messages, h.graph.Awaits)
+}
+
+// ListFrom returns the lowest height that a comparison may list for the sake of lead. Stride is the heights in one bundle.
+func (h *Horizon) ListFrom(now mono.Time, lead wire.ID, stride float64) uint64 {
+	if h.low.count < lowWalk || now.Sub(h.low.cameAt) > lowPause || lead.Height >= h.store.FetchFrom() || !h.graph.Awaits(lead) {
+		return h.store.FetchFrom()
+	}
+	return lead.Height - min(uint64(2*float64(h.low.count)*stride), lowDepth, lead.Height)
+}

@@ -1,0 +1,110 @@
+// Package idempotency turns an app's idempotency keys into the tags that messages carry, and finds the message that was sent
+// under a key before. Formats 1 to 4 had stamps in place of tags, or nothing (unstamped.go).
+package idempotency
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/holdings"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// Config is what Keys works with.
+type Config struct {
+	Channel  wire.ChannelID
+	Author   ed25519.PrivateKey
+	FS       disk.FS
+	Store    *store.Store
+	Held     *holdings.Holdings
+	Settings *folder.Settings
+	Writer   *commits.Writer
+}
+
+// Keys is one member's.
+type Keys struct {
+	Config
+	// kept holds those from before it last left, once they are read.
+	kept store.KeptKeys
+}
+
+// New returns the keys of a member.
+func New(config Config) *Keys { return &Keys{Config: config} }
+
+// Tag returns what stands for an idempotency key in this device's messages.
+func (k *Keys) Tag(key string) wire.Tag { return k.tagIn(k.Settings.Scope(), key) }
+
+// tagIn begins a tag with the stamp of format 1's mark, which is the same on all of an author's devices. So a folder that is
+// unsure of its scope can see a possible first try.
+func (k *Keys) tagIn(scope folder.Scope, key string) wire.Tag {
+	tag, shared := wire.NewTag(k.Channel, k.Author, scope, key), wire.OldStamp(k.Channel, k.Author, wire.FolderMark{}, key)
+	copy(tag[:], shared[:])
+	return tag
+}
+
+// stamp returns what formats 2 to 4 made from a mark and a key, as a nonce of the folder's first mark.
+func (k *Keys) stamp(mark wire.FolderMark, key string) *wire.Nonce {
+	first, stamp := k.Settings.JoinedWith(), wire.OldStamp(k.Channel, k.Author, mark, key)
+	return (*wire.Nonce)(append(first[:], stamp[:]...))
+}
+
+// StoredKey returns what the store files a message under.
+func StoredKey(m *wire.Message) string {
+	if !m.Tagged() {
+		return ""
+	}
+	return store.TagKey(m.Tag)
+}
+
+func (k *Keys) keyForms(key string) store.KeyForms {
+	forms := store.KeyForms{Tag: k.Tag(key), Plain: key}
+	for _, scope := range k.Settings.EarlierScopes {
+		forms.EarlierTags = append(forms.EarlierTags, k.tagIn(scope, key))
+	}
+	if !k.Settings.TagsOnly && !k.Settings.SharesStamps() {
+		forms.Stamp = k.stamp(k.Settings.StampMark(), key)
+	}
+	return forms
+}
+
+// Recall returns the message that this folder knows under a key, and its post. If it knows none the message is sent,
+// and each reader that has an earlier try marks it as a repeat.
+func (k *Keys) Recall(key string, payload []byte) (id wire.ID, post wire.PostID, found bool, err error) {
+	if key == "" {
+		return id, post, false, nil
+	}
+	sent, found, err := k.findKey(k.keyForms(key), payload)
+	if !found {
+		if err == nil {
+			err = k.checkDoubts(key, payload)
+		}
+		return id, post, false, err
+	}
+	if post = sent.ID.Hash; sent.Tag != (wire.Tag{}) {
+		post = wire.PostOf(wire.KeyOf(k.Author), sent.Tag, payload)
+	}
+	return sent.ID, post, true, nil
+}
+
+// findKey looks in the store, and then among the keys from before the channel was left.
+func (k *Keys) findKey(forms store.KeyForms, payload []byte) (sent store.Keyed, found bool, err error) {
+	sent, found, reused := k.Store.FindKey(forms, payload)
+	if found || !k.Settings.KeptKeys || reused != nil && !errors.Is(reused, store.ErrKeyReused) {
+		return sent, found, reused
+	}
+	if k.kept == nil {
+		if k.kept, err = folder.LoadKeptKeys(k.FS, k.Channel); err != nil {
+			return sent, false, fmt.Errorf("this key may be from before the channel was left: %w", err)
+		}
+	}
+	if sent, found, err = k.kept.FindKey(forms, payload); found {
+		return sent, true, nil
+	}
+	return sent, false, cmp.Or(reused, err)
+}

@@ -1,0 +1,131 @@
+// Package moves tells each neighbour of a channel's latest introducers until it has them. It costs nothing in a channel
+// whose introducers were never replaced. In an owned channel a record does that job, and this package only numbers the moves.
+package moves
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/pace"
+)
+
+const (
+	// An edition counts milliseconds in steps of editionStep. Its low bits are left to chance, so that two changes made
+	// at once have a winner.
+	editionStep = 1 << 16
+	// editionLeap, a day, is the most that one frame raises the edition past the clock, so that a member cannot use up the numbers.
+	editionLeap = 24 * 60 * 60 * 1000 * editionStep
+	// longestLeap, a century, is the same for a change by this member's own app.
+	longestLeap = 100 * 365 * editionLeap
+	// moveRetry is the first pause before a move is told again, and rarestMove the longest.
+	moveRetry, rarestMove = 300 * time.Millisecond, 5 * time.Minute
+)
+
+// Member is what a Teller needs of its channel.
+type Member interface {
+	Peers() []*mesh.Peer
+	Wall() time.Time
+	// Touch has Deadline looked at once the present input is handled.
+	Touch()
+	// Move replaces the introducers and the move in the settings, unless the list is bad. It then calls Tell.
+	Move(frame.Move) error
+}
+
+// Teller is one member's part in that.
+type Teller struct {
+	out      pace.Sender
+	member   Member
+	settings *folder.Settings
+
+	// editions holds what each neighbour is known to have. Those that lack the latest are told at tellAt, and again after pause.
+	editions mesh.Table[uint64]
+	tellAt   mono.Time
+	pause    time.Duration
+	// followAt is when a neighbour may next change the settings, so that none can keep the disk busy.
+	followAt mono.Time
+}
+
+// New returns a teller that has nothing to do.
+func New(out pace.Sender, member Member, settings *folder.Settings) *Teller {
+	return &Teller{out: out, member: member, settings: settings, tellAt: mono.Never}
+}
+
+// latest is above every move that was made before now, also one that this member has missed.
+func (t *Teller) latest() uint64 {
+	return max(t.settings.Move.Edition, uint64(max(0, t.member.Wall().UnixMilli()))*editionStep)
+}
+
+// NextEdition returns that of a move by this member's app.
+func (t *Teller) NextEdition(random *rand.Rand) uint64 {
+	// A neighbour's edition may be further ahead than this member has followed it, if a clock was wrong.
+	latest := t.latest()
+	for _, p := range t.member.Peers() {
+		latest = max(latest, min(*t.editions.At(p), t.latest()+longestLeap))
+	}
+	return (latest/editionStep+1)*editionStep + random.Uint64N(editionStep)
+}
+
+// Tell follows a move, or a new link.
+func (t *Teller) Tell(now mono.Time) {
+	if t.settings.Move.Edition != 0 && t.settings.Owned == nil {
+		t.tellAt, t.pause = now, moveRetry
+		t.member.Touch()
+	}
+}
+
+// Down forgets a neighbour.
+func (t *Teller) Down(p *mesh.Peer) { t.editions.Reset(p) }
+
+// Deadline returns when Tick is next due.
+func (t *Teller) Deadline() mono.Time { return t.tellAt }
+
+// Tick tells the neighbours that may lack the move, if that is due.
+func (t *Teller) Tick(now mono.Time) {
+	if t.tellAt > now {
+		return
+	}
+	t.tellAt = mono.Never
+	for _, p := range t.member.Peers() {
+		if *t.editions.At(p) < t.settings.Move.Edition {
+			t.out.Send(now, p, terms(frame.KindMove), t.settings.Move.Append(nil))
+			t.tellAt = now.Add(t.pause)
+		}
+	}
+	t.pause = min(2*t.pause, rarestMove)
+}
+
+// Receive handles a frame, and reports whether its kind is one of this package's.
+func (t *Teller) Receive(now mono.Time, kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+	switch kind {
+	case frame.KindMove:
+		if f := frame.ReadMove(r); r.Err() == nil && t.settings.Owned == nil {
+			t.follow(now, from, f)
+		}
+	case frame.KindMoved:
+		if edition := r.Uvarint(); t.settings.Move.Edition != 0 {
+			*t.editions.At(from) = edition
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Teller) follow(now mono.Time, from *mesh.Peer, f frame.Move) {
+	if f.Edition > t.settings.Move.Edition && now >= t.followAt {
+		// A neighbour tries again while the answer names an older edition, and on each new link.
+		t.followAt = now.Add(moveRetry)
+		_ = t.member.Move(frame.Move{Edition: min(f.Edition, t.latest()+editionLeap), List: f.List})
+	}
+	*t.editions.At(from) = f.Edition
+	t.out.Send(now, from, terms(frame.KindMoved), frame.AppendMoved(nil, t.settings.Move.Edition))
+}
+
+func terms(kind frame.Kind) pace.Terms {
+	return pace.Terms{Life: time.Second, Key: pace.Key(kind, 0)}
+}

@@ -1,0 +1,69 @@
+package owned
+
+import (
+	"errors"
+	"math"
+
+	"kestrel.example/skein/internal/proto/minutes"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/store"
+)
+
+var errPassLost = errors.Join(store.ErrDamaged, errors.New("the record that admits a message's author is being fetched again"))
+
+// Verdict is what the records say of a message. It is zero in an open channel.
+type Verdict struct {
+	Void, Erased bool
+	// Unknown is true if its pass is not held.
+	Unknown bool
+}
+
+// Judge returns a message's verdict.
+func (g *Guard) Judge(h policy.Header) Verdict {
+	switch {
+	case g == nil:
+		return Verdict{}
+	case !g.book.HasPass(h.Seat):
+		return Verdict{Unknown: true}
+	}
+	stored := g.book.ForApp(h)
+	return Verdict{Void: !stored.Stands(h), Erased: stored.Redacted(h)}
+}
+
+// Policy returns the channel's records, for reading.
+func (g *Guard) Policy() (*policy.State, error) {
+	if g == nil {
+		return nil, ErrNotOwned
+	}
+	return g.book.State, nil
+}
+
+// Place returns where a reader is that has a position from the app, in a log that starts after first.
+func (g *Guard) Place(p, first store.Position) minutes.Place {
+	if g == nil || g.left != nil {
+		return minutes.Place{In: p, Room: math.MaxUint64}
+	}
+	return g.book.Locate(p, first)
+}
+
+// Start returns the position before all of such a log, and before the changes that the app reads beside it.
+func (g *Guard) Start(first store.Position) store.Position {
+	if g == nil {
+		return first
+	}
+	return g.book.Start(first)
+}
+
+// CheckPasses fails if damage to the files of the records has left a message of the log without its pass.
+func (g *Guard) CheckPasses(entries []store.Entry) (err error) {
+	if g == nil {
+		return nil
+	}
+	for _, e := range entries {
+		if seat := policy.HeaderOf(e.Message).Seat; !g.book.HasPass(seat) {
+			g.exchange.NeedPass(g.now(), seat, nil)
+			err = errPassLost
+		}
+	}
+	return err
+}

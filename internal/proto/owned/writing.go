@@ -1,0 +1,166 @@
+package owned
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/minutes"
+	"kestrel.example/skein/internal/proto/policy"
+)
+
+// retryAfter is how soon a write that failed is tried again.
+const retryAfter = 250 * time.Millisecond
+
+// writes is the state of the writing of the records.
+type writes struct {
+	// signed holds those that the app has made, and signers its calls that wait for them.
+	signed  []*record.Record
+	signers []func(error)
+	// writing is true from the planning of a write until its end.
+	writing bool
+	// left is set once the member has left the channel.
+	left error
+	// writeErr is why the last write failed. The next is at retryAt.
+	writeErr error
+	retryAt  mono.Time
+	// erasing counts the book's unerased Redacts that the store has been given.
+	erasing int
+}
+
+// Signer returns who would sign for Moderate, or why nobody can.
+func (g *Guard) Signer(owner ed25519.PrivateKey) (policy.Signer, ed25519.PrivateKey, error) {
+	key := owner
+	switch {
+	case g == nil:
+		return policy.Signer{}, nil, ErrNotOwned
+	case owner == nil:
+		key = g.config.Key
+	case len(owner) != ed25519.PrivateKeySize || wire.KeyOf(ed25519.NewKeyFromSeed(owner.Seed())) != g.config.Settings.Owned.Owner:
+		return policy.Signer{}, nil, fmt.Errorf("%w: that is not the key of the channel's owner", policy.ErrForbidden)
+	}
+	signer, err := g.book.Signer(wire.KeyOf(key))
+	return signer, key, err
+}
+
+// Moderate signs what draft returns with the owner's key, or if that is nil with the node's. Unless it fails, done is
+// called once the records are stored and count.
+func (g *Guard) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) error {
+	signer, key, err := g.Signer(owner)
+	if err != nil {
+		return err
+	}
+	drafts, err := draft(signer)
+	if err != nil {
+		return err
+	}
+	for _, d := range drafts {
+		g.signed = append(g.signed, d.Sign(g.config.Channel, key))
+	}
+	g.signers = append(g.signers, done)
+	return nil
+}
+
+// Leave ends all writing. Calls of Moderate that wait for a write get why.
+func (g *Guard) Leave(why error) {
+	if g != nil {
+		g.left = why
+	}
+}
+
+func (g *Guard) writeAt() mono.Time {
+	switch {
+	case g.writing || !g.book.Dirty() && len(g.signers) == 0 && g.writeErr == nil:
+		return mono.Never
+	case len(g.signers) > 0:
+		return g.now()
+	}
+	return max(g.retryAt, g.now())
+}
+
+// planWrite puts a change at the log's durable end, which stays where it is until the same commit has stored the change.
+func (g *Guard) planWrite() *commits.Task {
+	signers := g.signers
+	if g.left != nil {
+		commits.Notify(signers, g.left)
+		return nil
+	}
+	w := g.book.Begin(g.config.Store.End(), g.config.Rand.Uint64(), g.signed)
+	g.signed, g.signers = nil, nil
+	var size int64
+	run := func() (err error) {
+		size, err = w.Save(g.config.FS, g.config.Channel)
+		return err
+	}
+	return &commits.Task{Run: run, Finish: func(err error) {
+		g.member.Touch()
+		g.writing, g.writeErr = false, err
+		if g.book.Finish(w, size, err); err == nil {
+			g.written(w)
+		} else {
+			g.retryAt = g.now().Add(retryAfter)
+		}
+		if err == nil && len(w.Signed) > 0 && g.book.Changing() { // they wait for the change too
+			g.signers, signers = append(signers, g.signers...), nil
+		}
+		commits.Notify(signers, err)
+	}}
+}
+
+func (g *Guard) written(w *minutes.Write) {
+	for _, r := range slices.Concat(w.Saved, w.Signed) {
+		g.config.Graph.Pass(r.Subject)
+	}
+	if !g.member.StoreClosed() {
+		g.member.RetryLaterIf(g.config.Graph.Retry())
+	}
+	if len(w.Signed) > 0 {
+		g.stale = true
+		g.exchange.Added(g.now(), w.Signed)
+	}
+	if g.erasingDue() {
+		g.erase()
+	}
+	if w.Change != nil || slices.ContainsFunc(w.Saved, func(r *record.Record) bool { return r.Kind == record.Grant }) {
+		g.member.Rejudged()
+	}
+	g.member.Readable()
+}
+
+func (g *Guard) erasingDue() bool {
+	return !g.member.StoreClosed() && (g.erasing < len(g.book.Unerased()) || g.erasing > 0 && !g.config.Store.Redacting())
+}
+
+func (g *Guard) erase() {
+	unerased := g.book.Unerased()
+	for _, id := range unerased[g.erasing:] {
+		if pick := g.book.Erases(id); pick != nil {
+			g.config.Store.Redact(g.book.Posts(id), pick)
+		}
+	}
+	if g.erasing = len(unerased); !g.config.Store.Redacting() {
+		g.erasing = 0
+		g.book.Erased()
+	}
+}
+
+// Fault returns why the records could not be written, until they are.
+func (g *Guard) Fault() error {
+	if g == nil {
+		return nil
+	}
+	return g.writeErr
+}
+
+// Bytes returns what they take on disk.
+func (g *Guard) Bytes() int64 {
+	if g == nil {
+		return 0
+	}
+	return g.book.Bytes()
+}
