@@ -173,7 +173,7 @@ func (c *Channel) useFleet(list *fleet.List) {
 	if c.visitor.SetList(c.now(), list); c.Awake() {
 		c.visitor.Wake(c.now())
 	}
-	c.owned.fleetChanged()
+	c.owned.FleetChanged()
 	c.meetKeepers()
 	c.ShowFleet()
 }

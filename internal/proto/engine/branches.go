@@ -69,7 +69,7 @@ func (c *Channel) abreast() bool {
 func (c *Channel) leaves(id wire.ID, since mono.Time, spreading bool) bool {
 	now := c.now()
 	switch {
-	case spreading && !c.farUnder(id.Height), !c.inCrowd(), c.graph.Pressing(id), c.wants(id):
+	case spreading && !c.farUnder(id.Height), !c.inCrowd(), c.graph.Pressing(id), c.mender.Wants(id):
 		return false
 	case c.election.Publishing(): // two streams run until a carrier has the other side
 		return false

@@ -58,7 +58,7 @@ func (c *Channel) worthPacking(from wire.Key, messages []*wire.Bundle) bool {
 	}
 	for i, b := range messages {
 		unmet := func(id wire.ID) bool { return !c.store.Has(id) && (i == 0 || id != messages[i-1].ID) }
-		if !b.Solo() || b.Publisher != from || len(b.Raw) > frame.MaxHanded || slices.ContainsFunc(b.Cites, unmet) || c.authors.Over(now, b) || !c.owned.accepts(b, nil) {
+		if !b.Solo() || b.Publisher != from || len(b.Raw) > frame.MaxHanded || slices.ContainsFunc(b.Cites, unmet) || c.authors.Over(now, b) || !c.owned.Accepts(b, nil) {
 			return false
 		}
 	}
@@ -71,7 +71,7 @@ func (c *Channel) worthPacking(from wire.Key, messages []*wire.Bundle) bool {
 // handToCrew sends one copy, since the other two keepers do the same.
 func (c *Channel) handToCrew(messages []*wire.Bundle) {
 	now, e := c.now(), c.election
-	for _, to := range c.owned.trusted(e.Routes())[:2] { // the carrier and its standby
+	for _, to := range c.owned.Trusted(e)[:2] { // the carrier and its standby
 		for _, b := range messages {
 			if to.Self && c.pool != nil {
 				e.Handed(now, 0)

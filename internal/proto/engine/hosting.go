@@ -78,7 +78,7 @@ func (v *visited) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
 	switch {
 	case refusal != 0:
 		return fleet.View{}, refusal
-	case c != (*Channel)(v) || c.cutting || !c.servesVisitor(visitor) && c.owned.awaitsPass(visitor):
+	case c != (*Channel)(v) || c.cutting || !c.servesVisitor(visitor) && c.owned.AwaitsPass(visitor):
 		return fleet.View{}, fleet.Opening
 	case !c.servesVisitor(visitor):
 		return fleet.View{}, fleet.Barred
@@ -105,7 +105,7 @@ func (v *visited) Summons() visit.Summons {
 	s := visit.Summons{All: !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked), Holders: v.history.Sought(visit.MaxSought)}
 	s.Streams = v.election.Busy(v.node.now) && v.growth.Count(v.node.now, streamMemory) >= streamCommits
 	if slices.SortFunc(s.Holders, wire.ID.Compare); v.owned != nil {
-		s.Records = v.owned.exchange.Digest()
+		s.Records = v.owned.Papers().Digest()
 	}
 	if v.StoresRecords() { // so that a visitor which has them asks until they are on disk
 		s.Records = ^s.Records

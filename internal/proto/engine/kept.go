@@ -57,7 +57,7 @@ func (c *Channel) AskKept(now mono.Time, id wire.ID) {
 func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 	c := (*Channel)(v)
 	// A crew packs what it is handed, and an author a burst. The keepers would spread each message once more, alone.
-	if messages = c.outbox.Unkept(bytes); c.holdsForStart() {
+	if messages = c.outbox.Unkept(bytes); c.held.HoldsForStart() {
 		return nil, false
 	} else if len(messages) > 0 {
 		return messages, len(c.peers()) > 0 && (len(messages) > 1 || c.election.Working(c.now()))

@@ -146,7 +146,7 @@ func (p *pushed) Touch()              { (*Channel)(p).touch() }
 
 func (p *pushed) Serves(device wire.Key) bool { return (*Channel)(p).servesVisitor(device) }
 
-func (p *pushed) Knows(device wire.Key) bool { return !p.owned.awaitsPass(device) }
+func (p *pushed) Knows(device wire.Key) bool { return !p.owned.AwaitsPass(device) }
 
 func (p *pushed) Shows(m *wire.Message) bool {
 	return (*Channel)(p).Judge(policy.HeaderOf(m)) == Verdict{}

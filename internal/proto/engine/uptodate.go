@@ -41,7 +41,7 @@ func (c *Channel) upToDate() bool {
 // that it lacks beyond what is on its way.
 func (c *Channel) assuredByNeighbours() bool {
 	return c.syncer.Assured() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
-		!c.graph.HoldsBack(c.now().Add(-stubborn)) && c.owned.upToDate()
+		!c.graph.HoldsBack(c.now().Add(-stubborn)) && c.owned.UpToDate()
 }
 
 func (c *Channel) catchingUp() bool {

@@ -70,7 +70,7 @@ func (c *Channel) followSleep(now mono.Time) {
 // needsMesh reports whether the member waits for something that keepers do not give a visitor.
 func (c *Channel) needsMesh() bool {
 	return c.Role() == record.None || c.settings.Joining || c.settings.Departing || c.choosingStart() || c.isRecovering() || c.recovery.WaitsAsCopy() ||
-		c.returned.Witnesses(nil) > 0 || len(c.wanted()) > 0
+		c.returned.Witnesses(nil) > 0 || len(c.mender.Wanted()) > 0
 }
 
 // stay ends a visit, if there is one, by joining the mesh.
@@ -217,11 +217,11 @@ func (v *visited) Papers() visit.Papers {
 	if v.owned == nil {
 		return nil
 	}
-	return v.owned.exchange
+	return v.owned.Papers()
 }
 
 // rejudging reports whether records have come whose effect the app cannot read yet.
-func (c *Channel) rejudging() bool { return c.owned != nil && c.owned.book.Changing() }
+func (c *Channel) rejudging() bool { return c.owned.Changing() }
 
 func (v *visited) Bytes() int64 { return v.store.LogBytes() }
 
@@ -297,12 +297,12 @@ func (c *Channel) arrivedByVisit(from wire.Key, b *wire.Bundle) {
 	}
 	now, firstHand := c.now(), from == b.Publisher && c.desk != nil
 	c.noticeOwn(b)
-	c.noteUnstamped(b)
+	c.keys.Arrived(b)
 	switch {
 	case c.precedesStart(b):
-	case !c.owned.accepts(b, nil):
+	case !c.owned.Accepts(b, nil):
 	case c.damaged(b.ID):
-		c.mend(b)
+		c.mender.Mend(c.now(), b)
 	case c.holds(b.ID):
 	case len(c.settings.Format1Heads) > 0 && c.store.Doubts(b):
 		c.stay()
