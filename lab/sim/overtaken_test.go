@@ -13,7 +13,7 @@ func (p *person) reportsOvertaken(ids ...wire.ID) {
 	p.story.Helper()
 	for range 2 {
 		p.story.wait(time.Second)
-		p.story.expect(slices.Equal(p.channel.Overtaken(), ids), "phone %d reports %v as overtaken, and not %v", p.index, ids, p.channel.Overtaken())
+		p.story.expect(slices.Equal(p.channel.Status().Overtaken, ids), "phone %d reports %v as overtaken, and not %v", p.index, ids, p.channel.Status().Overtaken)
 		p.kill()
 		p.restart()
 	}

@@ -3,11 +3,9 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/pace"
 )
 
 const (
@@ -29,16 +27,6 @@ var (
 	// ErrLeft means that the node has left the channel, or is closed.
 	ErrLeft = errors.New("the node has left the channel")
 )
-
-// Output takes what a node emits. Its methods must not call back into the node.
-type Output interface {
-	// Packet sends a datagram. Data and cargo are valid only during the call.
-	Packet(to netip.AddrPort, data []byte, cargo []Cargo)
-	Event(Event)
-}
-
-// Cargo says how many bytes of one bundle a packet holds.
-type Cargo = pace.Cargo
 
 // EventKind says what an Event reports, and which of its fields are set.
 type EventKind uint8

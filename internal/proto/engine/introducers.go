@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"net/netip"
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -57,3 +58,6 @@ func (c *Channel) move(to frame.Move) error {
 	c.emit(Event{Kind: StatusChanged})
 	return nil
 }
+
+// Contacts returns the addresses of the keepers and of a few reachable members, for an invite.
+func (c *Channel) Contacts() []netip.AddrPort { return append(c.keeperAddrs(), c.group.Contacts()...) }

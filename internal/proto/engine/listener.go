@@ -115,3 +115,17 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 		c.counters.Rejected++
 	}
 }
+
+// Moved has a neighbour's new address stored, since after a restart of everybody nobody else knows it.
+func (l *listener) Moved(mono.Time) {
+	if c := (*Channel)(l); !c.left {
+		c.neighboursChanged()
+	}
+}
+
+// Renumbered keeps the ID that the member has taken beside a copy of its folder, so that neither speaks for the other.
+func (l *listener) Renumbered(_ mono.Time, number link.Folder) {
+	c := (*Channel)(l)
+	c.roll.Rename(c.now(), c.group.ID())
+	c.amend(func(s *Settings) { s.Number = number })
+}

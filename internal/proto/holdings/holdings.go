@@ -6,6 +6,7 @@
 package holdings
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -115,4 +116,21 @@ func (h *Holdings) LastMessages(id wire.ID) (last []wire.ID) {
 		}
 	}
 	return last
+}
+
+// HeadsUnder returns the heads of the log on disk that are under a height, and all those of what is parked or set aside, ascending.
+func (h *Holdings) HeadsUnder(height uint64) []wire.ID {
+	heads := slices.DeleteFunc(slices.Clone(h.store.DurableHeads()), func(id wire.ID) bool { return id.Height >= height })
+	return slices.SortedFunc(slices.Values(slices.Concat(heads, h.graph.HeadsUnder(math.MaxUint64), h.store.RemnantHeads())), wire.ID.Compare)
+}
+
+// LastParked returns the last parked message of each of an author's chains, ascending. It reads all that is parked.
+func (h *Holdings) LastParked(author wire.Key) []wire.ID {
+	last := map[wire.Chain]wire.ID{}
+	for _, m := range h.graph.Blocked(math.MaxUint64, math.MaxInt) {
+		if m.Author == author {
+			last[m.Chain()] = m.ID
+		}
+	}
+	return slices.SortedFunc(maps.Values(last), wire.ID.Compare)
 }

@@ -12,8 +12,6 @@ import (
 	"kestrel.example/skein/internal/proto/recovery"
 )
 
-var errReturnHeld = recovery.ErrHeld
-
 // returning is the state of the messages that the folder had forgotten, and gets back from other members.
 type returning struct {
 	returns  *recovery.Returns
@@ -119,10 +117,6 @@ func (c *Channel) prepareReturns(b *wire.Bundle) error {
 	return nil
 }
 
-func (c *Channel) reviewReturns() { c.returns.Review(c.now()) }
-
-func (c *Channel) lacksReceipts(id wire.ID) bool { return c.returns.LacksReceipts(id) }
-
 func (c *Channel) tickReturns() {
 	if c.returned.Deadline() > c.now() {
 		return
@@ -131,6 +125,6 @@ func (c *Channel) tickReturns() {
 		c.returns.Confirmed(true)
 		c.emit(Event{Kind: Confirmed, ID: id})
 	}
-	c.reviewReturns()
+	c.returns.Review(c.now())
 	c.needLinks()
 }

@@ -1,0 +1,74 @@
+package horizon
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/store"
+)
+
+// Stance returns what the member says of an ID that others search for. Trims is true if it has a retention limit,
+// and insists reports whether it would not give id up and is up to date.
+func (h *Horizon) Stance(id wire.ID, trims bool, insists func() bool) frame.Stance {
+	switch verdict := h.store.Lookup(id); {
+	case verdict == store.Held:
+		return frame.Unaware
+	case h.GaveUpUnspread(id, trims):
+		return frame.Passed
+	case verdict == store.Forgotten || h.store.GivenUp(id):
+		return frame.Forgot
+	case verdict == store.Unsure && h.store.ReadFault() != nil:
+		return frame.Insists
+	case verdict == store.Unsure || id.Height < max(h.store.Waived().Floor, h.store.Waived().Start, h.settings.GoneUnder):
+		return frame.Unsure
+	case insists():
+		return frame.Insists
+	case id.Height <= h.store.Top():
+		return frame.NeverHad
+	}
+	return frame.Unaware
+}
+
+// passed reports whether id was given up, is no history that the member has skipped, and has not come.
+func (h *Horizon) passed(id wire.ID) bool {
+	waived := h.store.Waived()
+	unskipped := id.Height >= waived.Start && (id.Height >= waived.Floor || h.store.Unspread(id))
+	return h.store.GivenUp(id) && unskipped && h.store.Lookup(id) == store.Absent
+}
+
+// Passed returns the latest gaps of which that is true.
+func (h *Horizon) Passed() []wire.ID {
+	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.passed(id) })
+}
+
+// GaveUpUnspread reports whether id is passed, and was not given up as trimmed history. That says nothing to other members.
+func (h *Horizon) GaveUpUnspread(id wire.ID, trims bool) bool {
+	return h.passed(id) && (h.store.Unspread(id) || !trims)
+}
+
+// Past describes the history that the member has trimmed or skipped, or for a newcomer all that it has had up to a position.
+func (h *Horizon) Past(kind frame.CutKind, upTo store.Position) (past history.Past, err error) {
+	if kind == frame.CutAtMeeting {
+		past.Cut, past.Recent, err = h.store.Present(upTo, history.RecentIDs)
+		past.Heads = h.sideHeads(past.Recent)
+		if len(past.Recent) < history.RecentIDs { // its own start is among the last
+			past.Recent = append(past.Recent, h.store.BeforeStart()...)
+		}
+	} else {
+		past.Cut = h.store.Forgotten()
+	}
+	waived := h.store.Waived()
+	past.Cut.Merge(waived.Cut.Capped(max(waived.Floor, 1) - 1))
+	past.Cut.BlindFormat1(waived.Format1LateUnder)
+	past.LateUnder = waived.LateUnder
+	return past, err
+}
+
+// sideHeads returns the highest heads of a newcomer's skipped history, of which recent holds those in this member's log.
+func (h *Horizon) sideHeads(recent []wire.ID) []wire.ID {
+	heads := slices.DeleteFunc(slices.Clone(h.store.DurableHeads()), func(id wire.ID) bool { return !slices.Contains(recent, id) })
+	heads = slices.Compact(slices.SortedFunc(slices.Values(append(heads, h.settings.SideHeads...)), wire.ID.Compare))
+	return heads[max(0, len(heads)-history.MaxSideHeads):]
+}
