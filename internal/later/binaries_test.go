@@ -24,7 +24,7 @@ import (
 
 // edits turn the source into that of the later version. Each pair is a text and its replacement.
 var edits = map[string][]string{
-	"../proto/engine/addition.go": {
+	"../proto/engine/config.go": {
 		"import (", `import ("kestrel.example/skein/internal/later"`,
 		"return noAddition{}", "return later.Printing",
 	},
