@@ -2,6 +2,7 @@ package memdisk
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 )
 
@@ -22,9 +23,10 @@ const (
 	// leastDelta is the size from which they are stored as deltas. A library never frees its text, so the
 	// small files that a node rewrites often must stay below it.
 	leastDelta = 16 << 10
-	// deltaBytes is the most bytes that one delta stands for. A read decodes it from its start, so it is
-	// the size of an index's page.
+	// deltaBytes is how many of them are encoded at a time: an index's page.
 	deltaBytes = 1024
+	// longestDelta bounds the deltas that are put together in one extent. A read decodes them from the start.
+	longestDelta = 512
 )
 
 type extent struct {
@@ -83,11 +85,20 @@ func (c *content) size() int64 {
 func (c *content) unshare() {
 	if c.cloned {
 		c.own, c.extents, c.cloned = bytes.Clone(c.own), slices.Clone(c.extents), false
+		for i := range c.extents {
+			c.extents[i].shared = slices.Clip(c.extents[i].shared)
+		}
 	}
 }
 
 func (c *content) append(head, shared []byte) {
 	c.unshare()
+	if j := c.library.join(head, shared); j != nil {
+		var room [leastJoined]byte
+		if c.addDelta(j.encode(room[:0], head), len(head)+len(shared)) {
+			return
+		}
+	}
 	switch {
 	case len(head) >= leastDelta && c.library != nil:
 		c.appendDeltas(head)
@@ -104,12 +115,26 @@ func (c *content) append(head, shared []byte) {
 func (c *content) appendDeltas(data []byte) {
 	var room [deltaBytes]byte
 	for part := range slices.Chunk(data, deltaBytes) {
-		kept := c.library.encode(room[:0], part)
-		if len(kept) >= len(part) {
-			kept = part
+		if !c.addDelta(c.library.encode(room[:0], part), len(part)) {
+			c.addExtent(bytes.Clone(part), len(part))
 		}
-		c.addExtent(bytes.Clone(kept), len(part))
 	}
+}
+
+// addDelta appends a copy of a delta, unless that is no shorter than the bytes that it stands for.
+func (c *content) addDelta(delta []byte, size int) bool {
+	if len(delta) >= size {
+		return false
+	}
+	if last := len(c.extents) - 1; last >= 0 && int(c.extents[last].ownEnd) == len(c.own) {
+		if _, before, length := c.stored(last); len(before) < length && len(before)+len(delta) <= longestDelta {
+			c.extents[last].shared = append(before, delta...)
+			c.extents[last].end += uint32(size)
+			return true
+		}
+	}
+	c.addExtent(append(make([]byte, 0, 1<<bits.Len(uint(len(delta)-1))), delta...), size) // so that it doubles to longestDelta
+	return true
 }
 
 func (c *content) addExtent(shared []byte, size int) {
@@ -134,8 +159,11 @@ func (c *content) read(into []byte, offset int64) (n int) {
 func (c *content) overwrite(data []byte, offset int64) {
 	c.unshare()
 	for i, skip := c.locate(offset); len(data) > 0 && i <= len(c.extents); i, skip = i+1, 0 {
-		own, shared := c.parts(i)
-		data = data[copy(own[min(skip, len(own)):], data):]
+		own, _, _ := c.stored(i)
+		if data = data[copy(own[min(skip, len(own)):], data):]; len(data) == 0 {
+			return
+		}
+		_, shared := c.parts(i)
 		from := max(skip-len(own), 0)
 		n := min(len(data), len(shared)-from)
 		if !bytes.Equal(shared[from:][:n], data[:n]) {

@@ -63,8 +63,7 @@ func (f *file) Append(head, shared []byte) error {
 		return err
 	}
 	defer f.disk.mu.Unlock()
-	f.node.library.join(head, shared)
-	f.node.append(f.node.library.split(head, shared))
+	f.node.append(head, shared)
 	return nil
 }
 

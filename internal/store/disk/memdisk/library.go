@@ -18,12 +18,14 @@ const (
 	mostReplaced = 32
 	// mostSearched is how far a search goes. Each byte costs a cache miss, and what begins with so many new ones seldom matches later.
 	mostSearched = 128
-	// leastJoined is the size from which a head is joined to its body. That of a packed bundle ends in a list of its posts.
-	leastJoined = 96
+	// leastJoined is the size from which a head is joined to its body. Those of a log's records are, and those of small files are not.
+	leastJoined = 48
+	// leastEqual is the least length of a match between two heads.
+	leastEqual = 4
 )
 
-// Library lets disks store nearly equal bytes once. The members of a channel write indexes that list the same
-// IDs, with other record numbers and checksums between them, and each disk keeps only those differences.
+// Library lets disks store nearly equal bytes once. The members of a channel write logs and indexes of the same
+// bundles, with other record numbers and checksums between them, and each disk keeps only those differences.
 // It changes nothing that a disk returns, never shrinks, and is safe for concurrent use.
 type Library struct {
 	seed   maphash.Seed
@@ -37,19 +39,50 @@ type Library struct {
 type joint struct {
 	bytes []byte
 	head  int
+	at    int // in the text
 }
 
 // NewLibrary returns an empty library.
 func NewLibrary() *Library { return &Library{seed: maphash.MakeSeed(), grams: map[uint32]uint32{}} }
 
-// join keeps a long head with its body, unless there is one already. It may be called on nil, as may split.
-func (l *Library) join(head, body []byte) {
+// join returns the joint of a body, or nil if it is to have none. It may be called on nil, as may split.
+func (l *Library) join(head, body []byte) *joint {
 	if l == nil || len(head) < leastJoined || len(body) == 0 {
-		return
+		return nil
 	}
 	if _, found := l.joints.Load(&body[0]); !found {
-		l.joints.LoadOrStore(&body[0], &joint{slices.Concat(head, body), len(head)})
+		joined := slices.Concat(head, body)
+		if at, fits := l.add(joined, false); fits {
+			l.joints.LoadOrStore(&body[0], &joint{joined, len(head), at})
+		}
 	}
+	return l.jointOf(body)
+}
+
+func (l *Library) jointOf(body []byte) *joint {
+	found, _ := l.joints.Load(&body[0])
+	if j, _ := found.(*joint); j != nil && len(j.bytes)-j.head == len(body) {
+		return j
+	}
+	return nil
+}
+
+// encode appends the delta of another head and the joint's body. The two heads are lined up at their ends.
+func (j *joint) encode(delta, head []byte) []byte {
+	w, shift := stepper{}, j.head-len(head)
+	from, equal := 0, 0 // where the literal bytes begin, and where the equal ones after them
+	for i, b := range head {
+		if i+shift >= 0 && b == j.bytes[i+shift] {
+			continue
+		}
+		if i-equal >= leastEqual {
+			delta = w.append(delta, head[from:equal], j.at+equal+shift, i-equal)
+			from = i
+		}
+		equal = i + 1
+	}
+	delta = w.append(delta, head[from:equal], j.at+equal+shift, len(j.bytes)-equal-shift)
+	return delta
 }
 
 // split returns the bytes of head and body, with as many as it can in the shared part.
@@ -57,9 +90,8 @@ func (l *Library) split(head, body []byte) (own, shared []byte) {
 	if l == nil || len(head) < leastJoined || len(body) == 0 {
 		return head, body
 	}
-	found, _ := l.joints.Load(&body[0])
-	j, _ := found.(*joint)
-	if j == nil || len(j.bytes)-j.head != len(body) {
+	j := l.jointOf(body)
+	if j == nil {
 		return head, body
 	}
 	at := j.head
@@ -69,16 +101,6 @@ func (l *Library) split(head, body []byte) (own, shared []byte) {
 	return head, j.bytes[at:]
 }
 
-// A delta is a series of steps. A step has some literal bytes, and then a match that is copied from the text:
-//
-//	literal length | literal bytes | match length | jump
-//
-// The jump is from where the match would be if the literal bytes had replaced as many bytes of the text.
-func appendStep(delta, literal []byte, match, jump int) []byte {
-	delta = append(binary.AppendUvarint(delta, uint64(len(literal))), literal...)
-	return binary.AppendVarint(binary.AppendUvarint(delta, uint64(match)), int64(jump))
-}
-
 // encode appends the delta of data. Data that is mostly new becomes part of the text.
 func (l *Library) encode(delta, data []byte) []byte {
 	start := len(delta)
@@ -86,17 +108,25 @@ func (l *Library) encode(delta, data []byte) []byte {
 	if 3*(len(delta)-start) <= 2*len(data) {
 		return delta
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	at := len(l.text)
-	if at > math.MaxInt32-len(data) {
+	at, fits := l.add(data, true)
+	if !fits {
 		return delta
 	}
+	return new(stepper).append(delta[:start], nil, at, len(data))
+}
+
+// add puts data at the end of the text. Compare finds it there if it is indexed.
+func (l *Library) add(data []byte, indexed bool) (at int, fits bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at = len(l.text); at > math.MaxInt32-len(data) {
+		return 0, false
+	}
 	l.text = append(l.text, data...)
-	for i := 0; i+gramBytes <= len(data); i += gramStride {
+	for i := 0; indexed && i+gramBytes <= len(data); i += gramStride {
 		l.grams[l.hash(data[i:])] = uint32(at + i)
 	}
-	return appendStep(delta[:start], nil, len(data), at)
+	return at, true
 }
 
 func (l *Library) hash(data []byte) uint32 { return uint32(maphash.Bytes(l.seed, data[:gramBytes])) }
@@ -105,11 +135,12 @@ func (l *Library) hash(data []byte) uint32 { return uint32(maphash.Bytes(l.seed,
 func (l *Library) compare(delta, data []byte) []byte {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	for textEnd := 0; len(data) > 0; {
-		literal, at := l.nextMatch(data, textEnd)
+	var w stepper
+	for len(data) > 0 {
+		literal, at := l.nextMatch(data, w.end)
 		match := l.matching(at, data[literal:])
-		delta = appendStep(delta, data[:literal], match, at-textEnd-literal)
-		data, textEnd = data[literal+match:], at+match
+		delta = w.append(delta, data[:literal], at, match)
+		data = data[literal+match:]
 	}
 	return delta
 }
@@ -149,24 +180,9 @@ func (l *Library) matching(at int, data []byte) (n int) {
 }
 
 // decode copies what a delta stands for, but for its first skip bytes, and returns how many bytes it copied.
-func (l *Library) decode(into, delta []byte, skip int) (n int) {
+func (l *Library) decode(into, delta []byte, skip int) int {
 	l.mu.RLock()
 	text := l.text
 	l.mu.RUnlock()
-	put := func(run []byte) {
-		n += copy(into[n:], run[min(skip, len(run)):])
-		skip = max(skip-len(run), 0)
-	}
-	for at := 0; len(delta) > 0 && n < len(into); {
-		literal, size := binary.Uvarint(delta)
-		put(delta[size:][:literal])
-		delta = delta[size:][literal:]
-		match, size := binary.Uvarint(delta)
-		jump, jumpSize := binary.Varint(delta[size:])
-		delta = delta[size+jumpSize:]
-		at += int(literal) + int(jump)
-		put(text[at:][:match])
-		at += int(match)
-	}
-	return n
+	return decode(into, delta, text, skip)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -62,8 +63,12 @@ func TestCloneAndOriginalNeverChangeEachOther(t *testing.T) {
 			if rng.IntN(2) == 0 {
 				d, other = other, d
 			}
+			file, err := other.Open("f")
+			if must(t, err); rng.IntN(2) == 0 {
+				must(t, appendRecord(file, 0, rng))
+			}
 			want := describe(t, other)
-			file, err := d.Open("f")
+			file, err = d.Open("f")
 			must(t, err)
 			if d, _ = takeRandomStep(t, d, file, rng); describe(t, other) != want {
 				t.Fatalf("seed %d: a change shows on another disk", seed)
@@ -74,7 +79,7 @@ func TestCloneAndOriginalNeverChangeEachOther(t *testing.T) {
 
 func takeRandomStep(t *testing.T, d *Disk, file disk.File, rng *rand.Rand) (*Disk, disk.File) {
 	var err error
-	switch offset := rng.Int64N(file.Size() + 1); rng.IntN(10) {
+	switch offset := rng.Int64N(file.Size() + 1); rng.IntN(14) {
 	case 0:
 		err = file.Truncate(offset)
 	case 1:
@@ -89,6 +94,10 @@ func takeRandomStep(t *testing.T, d *Disk, file disk.File, rng *rand.Rand) (*Dis
 		err = file.Append(rows(0, rng.IntN(3), rng), rows(0, rng.IntN(3), rng))
 	case 5:
 		err = file.Append(make([]byte, leastDelta+rng.IntN(deltaBytes)), nil)
+	case 6, 7, 8, 9:
+		for range rng.IntN(30) {
+			must(t, appendRecord(file, rng.IntN(len(bundles)), rng))
+		}
 	default:
 		err = file.Append(rows(rng.IntN(50_000), rng.IntN(1500), rng), nil)
 	}
@@ -113,19 +122,29 @@ func TestDisksWithNearlyEqualFilesKeepAQuarterOfTheirBytes(t *testing.T) {
 	}
 }
 
-func TestDisksShareTheEqualEndsOfLongHeads(t *testing.T) {
-	library, body := NewLibrary(), []byte("a bundle")
-	for i, ownBytes := range []int{0, 30, 120} {
-		d, head := New(), make([]byte, 120)
-		copy(head, bytes.Repeat([]byte{byte(i)}, ownBytes))
-		d.UseLibrary(library)
-		f, _ := d.Create("log")
-		if err := f.Append(head, body); err != nil {
-			t.Fatal(err)
+// bundles are what the disks of these tests share.
+var bundles = slices.Collect(slices.Chunk(rows(0, 400, rand.New(rand.NewPCG(3, 4))), 340))
+
+// appendRecord gives a bundle a head that has its ID, and that differs from disk to disk in its length and in 12 bytes.
+func appendRecord(file disk.File, bundle int, rng *rand.Rand) error {
+	head := binary.BigEndian.AppendUint32(make([]byte, rng.IntN(3)), rng.Uint32())
+	head = binary.BigEndian.AppendUint64(append(head, bundles[bundle][:32]...), rng.Uint64())
+	return file.Append(append(head, bundles[bundle][32:44]...), bundles[bundle])
+}
+
+func TestARecordTakesLittleMoreThanWhatDiffersInItsHead(t *testing.T) {
+	library, rng := NewLibrary(), rand.New(rand.NewPCG(1, 2))
+	for range 3 {
+		d, file := create(t, library)
+		for _, bundle := range rng.Perm(len(bundles)) {
+			must(t, appendRecord(file, bundle, rng))
 		}
-		want, got := append(bytes.Clone(head), body...), make([]byte, f.Size())
-		if _, _ = f.ReadAt(got, 0); !bytes.Equal(got, want) || len(d.find("log").own) != ownBytes {
-			t.Errorf("disk %d keeps %d bytes of its own, and reads %q", i, len(d.find("log").own), got)
+		kept := len(d.find("f").own)
+		for _, e := range d.find("f").extents {
+			kept += int(reflect.TypeOf(e).Size()) + len(e.shared)
+		}
+		if kept > 24*len(bundles) {
+			t.Errorf("%d records take %d bytes", len(bundles), kept)
 		}
 	}
 }
