@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"runtime/metrics"
 	"runtime/pprof"
 	"time"
@@ -30,6 +31,7 @@ type simProgress struct {
 // note must be called on the goroutine that runs the simulation, whose workers inherit its label in a CPU profile.
 func (p *simProgress) note(now time.Duration) {
 	period, live := p.period(now), liveHeap()
+	boundGarbage(live)
 	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("period", period)))
 	if p.memProfile != "" && live >= p.profiled+p.profiled/32 {
 		p.profiled, p.err = live, writeHeapProfile(p.memProfile)
@@ -49,6 +51,16 @@ func (p *simProgress) period(now time.Duration) string {
 		return "sending"
 	}
 	return "settling"
+}
+
+// boundGarbage has the heap collected once its garbage is a sixth of the memory limit. What is allocated between much garbage
+// leaves spans that are mostly empty for good. They count against the limit, and the collector would then never rest.
+func boundGarbage(live uint64) {
+	const limitShare, leastPercent, usualPercent = 6, 10, 100
+	if os.Getenv("GOGC") == "" {
+		percent := debug.SetMemoryLimit(-1) / limitShare / int64(live/100+1)
+		debug.SetGCPercent(int(min(max(percent, leastPercent), usualPercent)))
+	}
 }
 
 // liveHeap returns the bytes that the last collection found in use.
