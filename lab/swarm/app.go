@@ -22,6 +22,9 @@ type app struct {
 	ledger *record.Ledger // as it was at the start
 	log    *record.Log
 	alarm  *time.Timer // rings when a message may be due
+	// called holds the sends that an earlier process has made, though they were due after this one's start. A supervisor
+	// that is late starts a process after its time.
+	called map[message]bool
 	sleeper
 
 	mu     sync.Mutex
@@ -33,14 +36,19 @@ type app struct {
 }
 
 func newApp(w *world) (*app, error) {
-	ledger, err := record.Load(w.Record, func(record.Event) {})
+	called := map[message]bool{}
+	ledger, err := record.Load(w.Record, func(e record.Event) {
+		if e.Kind == record.Sending && e.Then >= w.Started {
+			called[message{e.Channel, e.Seq}] = true
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
 	log, err := record.Append(w.Record, ledger.Events)
 	a := &app{
 		sleeper: sleeper{nudges: make(chan nudge, maxNudges)}, positions: map[int]record.Position{},
-		world: w, ledger: ledger, log: log, alarm: time.NewTimer(0),
+		world: w, ledger: ledger, log: log, called: called, alarm: time.NewTimer(0),
 		script: plan.NewApp(w.Seed, w.End), failed: make(chan error, 1),
 	}
 	for _, c := range w.Channels {
@@ -153,7 +161,9 @@ func (a *app) sendDue(ctx context.Context, node Node) {
 			a.arm()
 			return
 		}
-		go a.send(ctx, node, send)
+		if !a.called[message{int32(send.Channel), send.Seq}] {
+			go a.send(ctx, node, send)
+		}
 	}
 }
 

@@ -70,6 +70,7 @@ type conn struct {
 	queue  parcels
 	lookAt mono.Time // when the socket is next emptied
 	closed bool
+	waited time.Duration // by the last packet that was read
 }
 
 func newConn(w *world, file *os.File) (*conn, error) {
@@ -215,6 +216,7 @@ func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 		case p.at > now.Add(grain): // a shorter time on the downlink is made up for by the rounding below
 			heap.Push(&c.queue, p)
 		default:
+			c.waited = now.Sub(p.at)
 			c.meter.Received(p.at, p.size+impair.HeaderBytes, c.lateness(p.at, now))
 			c.app.overhead.Add(int64(p.size + impair.HeaderBytes))
 			return p, 0, false
@@ -230,6 +232,9 @@ func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 	}
 	return nil, min(wait, c.lookAt.Add(c.link.Delay/2).Sub(now)), false
 }
+
+// Waited tells the reader how long its last packet had waited, as a real socket does.
+func (c *conn) Waited(time.Duration) time.Duration { return c.waited }
 
 // lateness is how long a packet waited for the machine. A pause is not the machine's doing.
 func (c *conn) lateness(due, now mono.Time) time.Duration {

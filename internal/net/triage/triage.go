@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/net/link"
@@ -127,6 +128,16 @@ func (c *Conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 func (c *Conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	c.out.put(c.classOf(to, data), to, data)
 	return len(data), nil
+}
+
+// Waited returns how long packets wait to be read, in the class that is furthest behind.
+func (c *Conn) Waited(time.Duration) (longest time.Duration) {
+	for class := range opensLink {
+		if c.in.behind(class) {
+			longest = max(longest, time.Duration(c.in.waited[class].Load()))
+		}
+	}
+	return longest
 }
 
 // Losses counts the packets that came and were not read, and those that were written and not sent.

@@ -135,10 +135,10 @@ func (e *Election) Complain(now mono.Time) {
 }
 
 // hadItsChance reports whether the carrier has held its place for a time that doubles with each recent change.
-// Under overload every carrier looks bad, and changing it again only adds to the load.
+// Under overload every carrier looks bad, and changing it again only adds to the load. So a member that lags is no judge.
 func (e *Election) hadItsChance(now mono.Time, least time.Duration) bool {
 	turnover := e.turnover
-	return float64(now.Sub(e.seatedAt)) >= float64(least)*math.Exp2(min(turnover.Count(now, turnoverMemory), maxDoublings))
+	return e.Out.Uplink().Lag == 0 && float64(now.Sub(e.seatedAt)) >= float64(least)*math.Exp2(min(turnover.Count(now, turnoverMemory), maxDoublings))
 }
 
 // doubling returns about half the time that a roster takes to spread, so that few stand before it reaches them.

@@ -17,55 +17,57 @@ import (
 const (
 	// maxPassedOn is how many messages of one deposit go that way.
 	maxPassedOn = 8
-	// manyDeposits a second make a channel busy, though its stream has stalled.
-	manyDeposits = 25
-	// With no crew, or if that is slow, the keeper packs them itself after packWait for each seat up to its own. By then
-	// an earlier seat has mostly done so. Up to maxUnpacked wait, and visitors bring the rest again.
-	packWait, maxUnpacked = 100 * time.Millisecond, 4096
+	// manyDeposits a second make a channel busy, though its stream has stalled. So does a round trip of jammedTrip in a large one.
+	manyDeposits, jammedTrip = 25, time.Second
+	// With no crew, or if that is slow, the keepers pack them. The first seat gathers them for half a round trip, within
+	// these bounds. Each later seat leaves them to the one before for twice that.
+	leastPackWait, longestPackWait = 100 * time.Millisecond, 400 * time.Millisecond
+	// Up to maxUnpacked wait, and visitors bring the rest again.
+	maxUnpacked = 4096
+	// One whose deps have not come within depsWait is parked, so that its author is asked for them.
+	depsWait = 2 * time.Second
 )
 
-// packing holds the messages that a keeper is to pack at packAt, each after those that it cites.
+// packing holds the messages that a keeper is to pack, oldest first. It next looks at them at packAt.
 type packing struct {
-	unpacked   []*wire.Bundle
+	unpacked   []deposited
 	packAt     mono.Time
 	depositors flow.Meter
+}
+
+type deposited struct {
+	*wire.Bundle
+	at mono.Time
 }
 
 func (v *visited) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool)) {
 	c := (*Channel)(v)
 	c.verify(raws, func(now mono.Time, bundles []*wire.Bundle) {
-		handed := c.worthPacking(from, bundles)
-		if e := c.election; handed && patient && e.Roster().Staffed() && e.Working(now) {
-			c.handToCrew(bundles)
-		} else if handed {
-			c.planPacking(bundles)
+		var messages []*wire.Bundle
+		packs := len(bundles) > 0 && c.noteDeposit()
+		for _, b := range bundles {
+			if packs && b.Solo() && b.Publisher == from && len(b.Raw) <= frame.MaxHanded && !c.authors.Over(now, b) && c.owned.Accepts(b, nil) {
+				c.authors.Charge(now, b)
+				messages = append(messages, b)
+			} else {
+				c.arrivedByVisit(from, b)
+			}
 		}
-		for i := 0; i < len(bundles) && !handed; i++ {
-			c.arrivedByVisit(from, bundles[i])
+		if e := c.election; patient && len(messages) <= maxPassedOn && e.Roster().Staffed() && e.Working(now) {
+			c.handToCrew(messages)
+		} else {
+			c.planPacking(messages)
 		}
-		done(now, handed)
+		done(now, len(messages) > 0)
 	})
 }
 
-// worthPacking also charges the messages to their author, if it is true.
-func (c *Channel) worthPacking(from wire.Key, messages []*wire.Bundle) bool {
+// noteDeposit reports whether the channel is so busy that deposits should be packed.
+func (c *Channel) noteDeposit() bool {
 	now := c.now()
-	if len(messages) == 0 || len(messages) > maxPassedOn || c.cutting || c.node.config.NoCarriers {
-		return false
-	}
-	if c.depositors.Add(now, time.Second, 1); !c.election.Busy(now) && c.depositors.Rate(now, time.Second) < manyDeposits {
-		return false
-	}
-	for i, b := range messages {
-		unmet := func(id wire.ID) bool { return !c.store.Has(id) && (i == 0 || id != messages[i-1].ID) }
-		if !b.Solo() || b.Publisher != from || len(b.Raw) > frame.MaxHanded || slices.ContainsFunc(b.Cites, unmet) || c.authors.Over(now, b) || !c.owned.Accepts(b, nil) {
-			return false
-		}
-	}
-	for _, b := range messages {
-		c.authors.Charge(now, b)
-	}
-	return true
+	c.depositors.Add(now, time.Second, 1)
+	jammed := c.members >= largeChannel && c.election.Trip() > jammedTrip
+	return !c.cutting && !c.node.config.NoCarriers && (c.election.Busy(now) || c.depositors.Rate(now, time.Second) >= manyDeposits || jammed)
 }
 
 // handToCrew sends one copy, since the other two keepers do the same.
@@ -86,31 +88,40 @@ func (c *Channel) handToCrew(messages []*wire.Bundle) {
 
 func (c *Channel) planPacking(messages []*wire.Bundle) {
 	if len(c.unpacked) == 0 {
-		c.packAt = c.now().Add(packWait * time.Duration(1+(*pushed)(c).seatOf(c.node.Key())))
+		c.packAt = c.now().Add(leastPackWait)
 	}
-	if len(c.unpacked) < maxUnpacked {
-		c.unpacked = append(c.unpacked, messages...)
+	for _, b := range messages[:min(len(messages), maxUnpacked-len(c.unpacked))] {
+		c.unpacked = append(c.unpacked, deposited{b, c.now()})
 	}
 }
 
-// packDeposits publishes as many as one bundle holds.
+// packDeposits publishes as many as one bundle holds, once the oldest is due.
 func (c *Channel) packDeposits() {
-	if c.packAt = c.now().Add(packWait / 4); c.chain.Syncing(c.now()) {
+	now, wait := c.now(), min(max(leastPackWait, c.election.Trip()/2), longestPackWait)
+	if c.packAt = now.Add(wait / 4); c.chain.Syncing(now) {
 		return
 	}
+	turn := 2 * wait * time.Duration((*pushed)(c).seatOf(c.node.Key()))
 	var messages []*wire.Bundle
-	taken := map[wire.ID]bool{}
-	for bytes, cites := 0, 0; len(c.unpacked) > 0; c.unpacked = c.unpacked[1:] {
-		b := c.unpacked[0]
-		if taken[b.ID] || c.store.Has(b.ID) {
-			continue
-		}
-		if bytes, cites = bytes+len(b.Raw), cites+1+len(b.Cites); bytes > wire.MaxText/2 || cites > wire.MaxMessages {
+	taken, bytes, cites := map[wire.ID]bool{}, 0, 0
+	unmet := func(id wire.ID) bool { return !taken[id] && !c.store.Has(id) }
+	for _, d := range c.unpacked {
+		age := now.Sub(d.at) - turn
+		if age < 0 || len(messages) == 0 && age < wait || bytes+len(d.Raw) > wire.MaxText/2 || cites+1+len(d.Cites) > wire.MaxMessages {
 			break
 		}
-		messages, taken[b.ID] = append(messages, b), true
+		if unmet(d.ID) && !slices.ContainsFunc(d.Cites, unmet) {
+			messages, taken[d.ID], bytes, cites = append(messages, d.Bundle), true, bytes+len(d.Raw), cites+1+len(d.Cites)
+		}
 	}
-	if len(messages) > 0 && c.publishPacked(c.chain.Pack(c.now(), nil, messages), 0) == nil || len(c.unpacked) == 0 {
+	if len(messages) > 0 && c.publishPacked(c.chain.Pack(now, nil, messages), 0) == nil {
 		c.unpacked = nil
 	}
+	c.unpacked = slices.DeleteFunc(c.unpacked, func(d deposited) bool {
+		overdue := len(messages) == 0 && now.Sub(d.at) > turn+depsWait
+		if overdue {
+			c.arrivedByVisit(d.Publisher, d.Bundle)
+		}
+		return overdue || !unmet(d.ID)
+	})
 }

@@ -309,7 +309,7 @@ func (f *Fetcher) admits(w *want) bool {
 // asked their sources for the same bundles at the same time, they would have nothing to give each other.
 func (f *Fetcher) diversify(now mono.Time, at int, p *mesh.Peer, l *link) *want {
 	lowest := f.ready[at]
-	if f.offeredAt == 0 || now.Sub(f.offeredAt) > swappingFor || lowest.asked || !l.reaches(lowest.id.Height) || f.Rand.IntN(inOrder) == 0 {
+	if f.offeredAt == 0 || p.Lag() > 0 || now.Sub(f.offeredAt) > swappingFor || lowest.asked || !l.reaches(lowest.id.Height) || f.Rand.IntN(inOrder) == 0 {
 		return lowest
 	}
 	for range sampled {
@@ -336,7 +336,8 @@ func (f *Fetcher) askHistory(now mono.Time, w *want, p *mesh.Peer, l *link) {
 	if f.bulk {
 		r.Flags |= frame.WantBulk
 	}
-	if f.nearlyDone() || w.asked && f.ceiling < math.MaxUint64 { // under a ceiling all waits for the retries
+	// Under a ceiling all waits for the retries, and in a jam they take long.
+	if f.nearlyDone() || w.asked && f.ceiling < math.MaxUint64 || p.Lag() > 0 && w.asked {
 		r.Spare = spareFor(short, f.View.Loss())
 	}
 	f.request(now, w, p, r, pace.Terms{Key: keyOf(frame.KindWant, w.id, 0)})

@@ -61,7 +61,7 @@ func (w *window) timeout(p *mesh.Peer) time.Duration {
 		return p.Timeout() + 2*queueTarget + p.Stall()
 	}
 	learnt := max(p.Timeout(), w.delay+max(4*w.variation, queueTarget))
-	return min(learnt, 2*(p.RTT()+queueTarget+w.declined)) + p.Stall()
+	return min(learnt, 2*(p.RTT()+queueTarget+w.declined)) + p.Stall() + 3*p.Lag()
 }
 
 // noteLink keeps the link with the least round trip. That may be out of date if even the least window seems to queue.

@@ -102,7 +102,7 @@ func (q *Queue) packable(first int) (count int) {
 
 // nextAlone returns when b may be published. Full says that more messages wait than its bundle holds.
 func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, full, failed bool) mono.Time {
-	if v.Held {
+	if v.Held || v.Patient && carriable(b) && now >= q.heavyUntil && now.Sub(q.progressAt) < jamPatience {
 		return now.Add(max(v.Trip, leastPatience))
 	}
 	if q.limit.Left(now, throttle.Limit) <= 0 {

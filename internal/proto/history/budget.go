@@ -13,10 +13,10 @@ import (
 // none ends.
 
 // rationedFrames bounds the frames a second that a member sends unasked: once for the searches that have spread, and once for
-// its own first questions. Over a jammed link a frame counts jammedCost times.
+// its own first questions. Over a jammed link a frame counts jammedCost times, and from a node that lags laggingCost times.
 var rationedFrames = flow.Limit{Rate: 200, Burst: 2000}
 
-const jammedCost = 8
+const jammedCost, laggingCost = 8, 64
 
 // overloadMemory is how long a member's own findings are in doubt after it has been unable to keep up with the searches.
 const overloadMemory = 10 * time.Second
@@ -46,7 +46,9 @@ func (b *budget) bucketOf(q *search) *flow.Bucket {
 
 func (b *budget) allows(now mono.Time, q *search, to *mesh.Peer) bool {
 	cost := 1
-	if to.Jam() > 0 {
+	if to.Lag() > 0 {
+		cost = laggingCost
+	} else if to.Jam() > 0 {
 		cost = jammedCost
 	}
 	return !b.rationed(now) || b.bucketOf(q).Take(now, rationedFrames, cost)

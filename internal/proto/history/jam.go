@@ -33,7 +33,7 @@ func (h *History) noteJam(now mono.Time, peers []*mesh.Peer) bool {
 	if jammed {
 		h.jammedUntil = now.Add(overloadMemory)
 	}
-	if jammed && h.filled {
+	if jammed && (h.filled || peers[0].Lag() > 0) {
 		h.drainsUntil = now.Add(jamWait)
 	}
 	h.filled = false

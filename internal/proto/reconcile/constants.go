@@ -40,6 +40,8 @@ const (
 	restlessRate = 1
 	// period is how often a watched link is told while the heads keep changing, and slowPeriod any other.
 	period, slowPeriod = time.Second, 30 * time.Second
+	// A node that lags leaves a period and lagPeriods times its lag between the summaries on a link.
+	lagPeriods = 8
 	// A summary is repeated promptTries times a timeout apart, then twice as rarely each time up to longestRetry.
 	promptTries, longestRetry = 3, time.Minute
 )

@@ -84,6 +84,8 @@ type Syncer struct {
 	Bytes uint64
 	// Crowded is set by the caller in a large, busy channel, where many links may come up at once.
 	Crowded bool
+	// Lag is set by the caller to that of the node.
+	Lag time.Duration
 
 	out       pace.Sender
 	member    Member
@@ -358,6 +360,14 @@ func (s *Syncer) rewatch(peers []*mesh.Peer) {
 
 // next returns when p is owed a summary.
 func (s *Syncer) next(now mono.Time, p *mesh.Peer) mono.Time {
+	if s.Lag == 0 {
+		return s.soonest(now, p)
+	}
+	return max(s.soonest(now, p), s.exchanges.At(p).sentAt.Add(period+lagPeriods*s.Lag))
+}
+
+// soonest is next for a node that does not lag.
+func (s *Syncer) soonest(now mono.Time, p *mesh.Peer) mono.Time {
 	e, digest := s.exchanges.At(p), s.ownDigest()
 	retry := e.sentAt.Add(min(p.Timeout()*5/4<<min(max(0, e.tries-promptTries), 12), longestRetry))
 	switch {

@@ -1,0 +1,44 @@
+package pace
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
+
+// A node that is short of CPU reads its packets late. To its timers that looks like loss, and what they send to cure it
+// takes more CPU at both ends. So the driver says how late packets are, and a node that lags leaves out what can wait.
+// journal/short-of-cpu.md has what each such rule gains.
+
+const (
+	// A node lags for lagMemory after two samples in a row were over leastLag.
+	leastLag, lagMemory = 150 * time.Millisecond, 3 * time.Second
+	// Samples are at least lagGap apart, so the packets that queued up in one pause count once.
+	lagGap = 50 * time.Millisecond
+)
+
+type lag struct {
+	sample, current  time.Duration
+	sampledAt, until mono.Time
+}
+
+// Waited says how long a packet has waited for the node.
+func (s *Scheduler) Waited(now mono.Time, waited time.Duration) {
+	l := &s.lag
+	if now.Sub(l.sampledAt) < lagGap {
+		return
+	}
+	if both := min(waited, l.sample); both > leastLag {
+		l.current, l.until = min(both, lagMemory), now.Add(lagMemory+min(both, lagMemory))
+	}
+	l.sample, l.sampledAt = waited, now
+}
+
+// Lag implements mesh.Gauge.
+func (s *Scheduler) Lag() time.Duration { return s.lag.current }
+
+func (l *lag) expire(now mono.Time) {
+	if now >= l.until {
+		l.current = 0
+	}
+}
