@@ -3,8 +3,6 @@ package sim
 import (
 	"os"
 	"testing"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
 func TestChannelThatIsShortOfCPUSettlesOnceTheLoadEnds(t *testing.T) {
@@ -14,8 +12,7 @@ func TestChannelThatIsShortOfCPUSettlesOnceTheLoadEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	p := simulate(t, Options{MockCiphers: true}, string(text)).Promises
-	if p.Duplicated+p.Reordered+p.Corrupted > 0 {
+	if p.Lost+p.Duplicated+p.Reordered+p.Corrupted > 0 {
 		t.Errorf("%+v", p)
 	}
-	unmet.Bound(t, p.Lost == 0, "%d pairs are lacking 150 s after the load, and none should be", p.Lost)
 }

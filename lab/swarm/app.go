@@ -89,18 +89,20 @@ func (a *app) fail(err error) {
 	}
 }
 
-// write stamps and records an event. The caller holds the lock, so that times ascend.
-func (a *app) write(e record.Event) {
+// write stamps and records an event, and reports whether it could. The caller holds the lock, so that times ascend.
+func (a *app) write(e record.Event) bool {
 	e.At = a.now()
-	if err := a.log.Add(e); err != nil {
+	err := a.log.Add(e)
+	if err != nil {
 		a.fail(fmt.Errorf("writing the app's record: %w", err))
 	}
+	return err == nil
 }
 
-func (a *app) record(e record.Event) {
+func (a *app) record(e record.Event) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.write(e)
+	return a.write(e)
 }
 
 func (a *app) note(kind record.Kind, channel int, id wire.ID) {
@@ -169,7 +171,9 @@ func (a *app) sendDue(ctx context.Context, node Node) {
 
 func (a *app) send(ctx context.Context, node Node, send plan.Send) {
 	e := record.Event{Kind: record.Sending, Channel: int32(send.Channel), Seq: send.Seq, Then: send.Due}
-	a.record(e)
+	if !a.record(e) { // a kill closes the record before it unplugs the disk
+		return
+	}
 	id, err := node.Send(ctx, send)
 	if e.Kind, e.ID = record.Saved, id; err != nil {
 		e.Kind = record.Refused
