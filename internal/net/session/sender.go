@@ -195,11 +195,15 @@ func (s *sender) acknowledged(now mono.Time, a ack) {
 }
 
 // deadAt returns when the other end counts as gone, unless it acknowledges something.
-func (s *sender) deadAt() mono.Time {
+func (s *stream) deadAt() mono.Time {
 	if len(s.flight) == 0 {
 		return mono.Never
 	}
-	return s.stalledAt.Add(max(deadAfter, deadTimeouts*s.timeout()))
+	timeout := s.timeout()
+	if lag := s.endpoint.config.Lag; lag != nil {
+		timeout += 2 * lag()
+	}
+	return s.stalledAt.Add(max(deadAfter, deadTimeouts*timeout))
 }
 
 func (s *stream) transmit(now mono.Time, seg *segment, copies int) {

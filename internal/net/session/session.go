@@ -71,6 +71,8 @@ type Config struct {
 	Send func(to netip.AddrPort, packet []byte)
 	// Silent, unless nil, is told of each hello that is sent to a failing server. It must not call the endpoint.
 	Silent func(Server)
+	// Lag, unless nil, returns how late the node reads its packets. So long a silence is not the server's.
+	Lag func() time.Duration
 }
 
 // Endpoint is a node's end of all its sessions. Its owner calls Flush after each input.

@@ -53,7 +53,10 @@ type reception Node
 
 func (r *reception) Key() wire.Key { return (*Node)(r).Key() }
 
-func (r *reception) Allowance() *visit.Allowance { return &r.allowance }
+func (r *reception) Allowance() *visit.Allowance {
+	r.allowance.Unsent = r.endpoint.Held()
+	return &r.allowance
+}
 
 func (r *reception) List() *fleet.List { return r.host.List() }
 

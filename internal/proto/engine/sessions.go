@@ -27,7 +27,7 @@ type calling struct {
 func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
-			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.inquire,
+			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.inquire, Lag: n.scheduler.Lag,
 			Send: func(to netip.AddrPort, packet []byte) {
 				n.mesh.SentTo(to)
 				n.config.Out.Packet(to, packet, nil)

@@ -114,7 +114,7 @@ func (c *Channel) visitingDeadline() mono.Time {
 	if c.visitor != nil {
 		due = min(due, c.visitor.Deadline(), c.storeKeptAt())
 	}
-	if c.onVisit {
+	if c.onVisit && !c.lingers() {
 		due = min(due, c.wokeAt.Add(longestVisit))
 	}
 	return due
@@ -157,7 +157,8 @@ func (c *Channel) tickVisiting() {
 	if c.storeKeptAt() <= now {
 		c.storeKept()
 	}
-	if c.onVisit && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Summoned() || c.needsMesh()) {
+	prefersMesh := !c.lingers() && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Abreast(now))
+	if c.onVisit && (prefersMesh || c.visitor.Summoned() || c.needsMesh()) {
 		c.stay()
 	}
 }

@@ -27,7 +27,9 @@ const (
 // Allowance is what all the desks of a keeper have left to send. The zero value is full.
 type Allowance struct {
 	// Mbit is the keeper's uplink in Mbit/s, or 0 for 1,000.
-	Mbit   float64
+	Mbit float64
+	// Unsent is the bytes that wait in its sessions. Over a second's worth show that it cannot send so much.
+	Unsent int
 	bucket flow.Bucket
 }
 
@@ -69,7 +71,7 @@ func (d *Desk) busy(now mono.Time, urgent bool) bool {
 	if urgent {
 		reserve = 0
 	}
-	return d.sent.Left(now, a.ofChannel()) <= 0 && a.bucket.Left(now, a.limit()) <= reserve
+	return d.sent.Left(now, a.ofChannel()) <= 0 && (a.bucket.Left(now, a.limit()) <= reserve || float64(a.Unsent) > a.limit().Rate)
 }
 
 // spend takes nothing on credit from the allowance, or many light channels would starve a heavy one for long.

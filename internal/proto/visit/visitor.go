@@ -219,6 +219,17 @@ func (v *Visitor) Stuck() bool {
 	return len(v.rounds) > 0 && stuck(&v.rounds[0].poll) || v.deposit != nil && stuck(&v.deposit.poll)
 }
 
+// Deposits reports whether enough keepers answer, and take messages.
+func (v *Visitor) Deposits() bool {
+	return v.deposit == nil || v.deposit.willing(&v.guest) >= fleet.Quorum
+}
+
+// Abreast reports whether it has caught up with a busy channel, whose stream it should now take from the mesh. That is the
+// dearer way to catch up, and would fetch a message that is not kept yet alone.
+func (v *Visitor) Abreast(now mono.Time) bool {
+	return v.current && now >= v.watchAt && v.streams && v.deposit == nil
+}
+
 // Summoned reports whether other members need this one in the mesh.
 func (v *Visitor) Summoned() bool { return v.summoned }
 

@@ -74,7 +74,6 @@ func (v *Visitor) tickWatch(now mono.Time) {
 	case now < v.watchAt:
 		v.tickBy(v.watchAt)
 	default:
-		v.summoned = v.summoned || v.streams && v.deposit == nil // the mesh is the dearer way to catch up, and would fetch its message alone
 		// A watch says that the member has all under those heads, so it needs no push of them.
 		if v.tickBy(now.Add(watchCheck)); v.watch == nil && !v.Pulling() {
 			v.askNews(now)
