@@ -157,8 +157,8 @@ func (c *Channel) tickVisiting() {
 	if c.storeKeptAt() <= now {
 		c.storeKept()
 	}
-	prefersMesh := !c.lingers() && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Abreast(now))
-	if c.onVisit && (prefersMesh || c.visitor.Summoned() || c.needsMesh()) {
+	prefersMesh := !c.lingers() && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Summoned())
+	if c.onVisit && (prefersMesh || c.visitor.Needed() || c.needsMesh()) {
 		c.stay()
 	}
 }

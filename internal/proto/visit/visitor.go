@@ -128,6 +128,8 @@ type Visitor struct {
 	summoned bool
 	// streams is that of the last summons.
 	streams bool
+	// abreast is true while it keeps up with such a channel, and its own messages are kept.
+	abreast bool
 	// urgent is true once the app has called Sync since the last sleep.
 	urgent bool
 
@@ -160,7 +162,7 @@ func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Visitor) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake, v.pressing, v.shunsFirst, v.summoned, v.streams = true, true, false, false, false
+		v.awake, v.pressing, v.shunsFirst, v.summoned, v.streams, v.abreast = true, true, false, false, false, false
 		v.hangUp(now)
 		v.Changed(now)
 	}
@@ -224,14 +226,11 @@ func (v *Visitor) Deposits() bool {
 	return v.deposit == nil || v.deposit.willing(&v.guest) >= fleet.Quorum
 }
 
-// Abreast reports whether it has caught up with a busy channel, whose stream it should now take from the mesh. That is the
-// dearer way to catch up, and would fetch a message that is not kept yet alone.
-func (v *Visitor) Abreast(now mono.Time) bool {
-	return v.current && now >= v.watchAt && v.streams && v.deposit == nil
-}
+// Needed reports whether other members need this one in the mesh.
+func (v *Visitor) Needed() bool { return v.summoned }
 
-// Summoned reports whether other members need this one in the mesh.
-func (v *Visitor) Summoned() bool { return v.summoned }
+// Summoned is also true once it has caught up with a busy channel, whose stream it should take from the mesh.
+func (v *Visitor) Summoned() bool { return v.summoned || v.abreast }
 
 func (v *Visitor) heed(s Summons) {
 	v.streams = s.Streams

@@ -66,7 +66,7 @@ func (v *Visitor) tickWatch(now mono.Time) {
 		v.resumeAt = 0
 		v.want(now)
 	}
-	switch {
+	switch v.abreast = false; {
 	case !v.current:
 		v.stopWatching()
 	case v.failing(v.watched):
@@ -74,6 +74,7 @@ func (v *Visitor) tickWatch(now mono.Time) {
 	case now < v.watchAt:
 		v.tickBy(v.watchAt)
 	default:
+		v.abreast = v.streams && v.deposit == nil // the mesh is the dearer way to catch up, and would fetch its message alone
 		// A watch says that the member has all under those heads, so it needs no push of them.
 		if v.tickBy(now.Add(watchCheck)); v.watch == nil && !v.Pulling() {
 			v.askNews(now)
