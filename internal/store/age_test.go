@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/store/age"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/past"
@@ -36,8 +37,8 @@ func TestClockThatIsAheadAfterARebootDeletesNothing(t *testing.T) {
 
 func TestWhatExpiredWhileTheMachineWasOffGoesOnceTheClockHasSettled(t *testing.T) {
 	for name, then := range map[string]func(*phone){
-		"in one run":       func(p *phone) { p.wait(settling) },
-		"in short runs":    func(p *phone) { p.now += settling / 2; p.reopen(); p.now += settling / 2; p.reopen() },
+		"in one run":       func(p *phone) { p.wait(age.Settling) },
+		"in short runs":    func(p *phone) { p.now += age.Settling / 2; p.reopen(); p.now += age.Settling / 2; p.reopen() },
 		"in short boots":   func(p *phone) { p.now += time.Second; p.restart() },
 		"by a short limit": func(p *phone) { p.limits.Age = time.Minute; p.wait(time.Minute / past.TrimSteps) },
 	} {

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/disk/writeoff"
 	"kestrel.example/skein/internal/store/logfile"
 )
 
@@ -29,7 +30,7 @@ func (d *badBlock) Open(name string) (disk.File, error) {
 }
 
 func (f badBlockFile) touches(data []byte, offset int64) bool {
-	return f.disk.name != "" && offset < 2*blockSize && offset+int64(len(data)) > blockSize
+	return f.disk.name != "" && offset < 2*writeoff.BlockSize && offset+int64(len(data)) > writeoff.BlockSize
 }
 
 func (f badBlockFile) ReadAt(into []byte, offset int64) (int, error) {
@@ -40,7 +41,7 @@ func (f badBlockFile) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 func (f badBlockFile) WriteAt(data []byte, offset int64) (int, error) {
-	if offset <= blockSize && offset+int64(len(data)) >= 2*blockSize {
+	if offset <= writeoff.BlockSize && offset+int64(len(data)) >= 2*writeoff.BlockSize {
 		f.disk.name = ""
 	}
 	if f.touches(data, offset) {
@@ -63,7 +64,7 @@ func TestSectorThatNeverReadsBecomesDamage(t *testing.T) {
 			var f folder
 			d := &badBlock{Disk: memdisk.New()}
 			s := open(t, d, 1)
-			s.segmentBytes = 4 * blockSize
+			s.segmentBytes = 4 * writeoff.BlockSize
 			f.bundles = f.author.chain(t, s, 200)
 			log := readAll(t, s)
 			d.name, s = s.name(1, logfile.LogSuffix), open(t, d, 2)

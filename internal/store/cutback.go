@@ -34,7 +34,7 @@ func (s *Store) Lost() bool { return s.lost }
 // It returns nil and changes nothing during a backup, and while the disk fails, since remnants need room, and a record that cannot
 // be read may be whole.
 func (s *Store) BeginCutBack(giveUp wire.ID) *CutBack {
-	_, closed := s.fs.(closedFS)
+	_, closed := s.fs.(disk.Closed)
 	if s.frozen > 0 || s.Fault() != nil && !closed {
 		return nil
 	}

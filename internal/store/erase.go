@@ -7,25 +7,23 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
+	"kestrel.example/skein/internal/store/remnant"
 )
 
 // Trimmed text must leave the remnants and the shelved files too. Their other bundles may be the only copies, so the
 // files stay, and a trim writes zeros over the bundles that it removes from the log. Frames keep their offsets.
 
-// heightRange holds the heights of the bundles in a file. Its zero value holds none.
-type heightRange struct{ low, high uint64 }
-
 // sideFile is a remnant or a shelved file.
 type sideFile struct {
 	name    string
 	remnant bool
-	heights heightRange
+	heights remnant.Heights
 }
 
 // sideFiles lists them, with the heights that earlier trims have found in each.
 func (s *Store) sideFiles() (files []sideFile) {
 	for _, r := range s.remnants {
-		files = append(files, sideFile{name: s.name(r.number, remnantSuffix), remnant: true})
+		files = append(files, sideFile{name: s.name(r.Number, remnant.Suffix), remnant: true})
 	}
 	for _, name := range s.shelved {
 		files = append(files, sideFile{name: s.path(name)})
@@ -33,7 +31,7 @@ func (s *Store) sideFiles() (files []sideFile) {
 	for i := range files {
 		heights, known := s.retention.sideHeights[files[i].name]
 		if !known {
-			heights = heightRange{0, math.MaxUint64}
+			heights = remnant.Heights{High: math.MaxUint64}
 		}
 		files[i].heights = heights
 	}
@@ -43,7 +41,7 @@ func (s *Store) sideFiles() (files []sideFile) {
 // erase durably zeroes the bundles of f whose IDs are among trimmed, which ascend. In a remnant it also zeroes what
 // is damaged, since that may hold the same text and will never be delivered. It may run on any goroutine.
 func (s *Store) erase(f *sideFile, trimmed []logfile.Listed) error {
-	if len(trimmed) == 0 || trimmed[0].ID.Height > f.heights.high || trimmed[len(trimmed)-1].ID.Height < f.heights.low {
+	if len(trimmed) == 0 || trimmed[0].ID.Height > f.heights.High || trimmed[len(trimmed)-1].ID.Height < f.heights.Low {
 		return nil
 	}
 	file, err := s.fs.Open(f.name)
@@ -53,7 +51,7 @@ func (s *Store) erase(f *sideFile, trimmed []logfile.Listed) error {
 		return err
 	}
 	defer framed.Release(file)
-	w, left := framed.NewWindow(file), heightRange{low: math.MaxUint64}
+	w, left := framed.NewWindow(file), remnant.Heights{Low: math.MaxUint64}
 	for offset := int64(0); offset < w.Size && w.Err == nil; {
 		next, start := w.Next(offset, w.Size)
 		if f.remnant {
@@ -67,7 +65,7 @@ func (s *Store) erase(f *sideFile, trimmed []logfile.Listed) error {
 		if b != nil && among(trimmed, b.ID) || b == nil && f.remnant {
 			w.Zero(int64(next.Body.Offset), offset)
 		} else if b != nil {
-			left = heightRange{min(left.low, b.ID.Height), max(left.high, b.ID.Height)}
+			left = remnant.Heights{Low: min(left.Low, b.ID.Height), High: max(left.High, b.ID.Height)}
 		}
 	}
 	if w.Err != nil {

@@ -110,8 +110,8 @@ func writeGolden(t *testing.T, golden string) {
 	post(3, 1, 2, 3)
 	must(t, errors.Join(s.Save(b, "0"), waive(s, Waiver{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 12_000, UpTo: s.End().Index}), s.Flush()))
 	s.Confirm(b.ID)
-	job := &keyJob{table: keyring.Table{Number: 1, First: 1, Segment: 3}, fresh: s.outbox.Uses[keyring.HashKey("0")].AppendRow(nil, keyring.HashKey("0"))}
-	job.run(s)
+	job := &keyring.Job{Table: keyring.Table{Number: 1, First: 1, Segment: 3}, Fresh: s.outbox.Uses[keyring.HashKey("0")].AppendRow(nil, keyring.HashKey("0"))}
+	job.Run(s.files())
 	s.finishKeys(job)
 	must(t, errors.Join(s.Flush(), os.RemoveAll(golden), os.Mkdir(golden, 0o755), os.WriteFile(golden+".txt", []byte(listing(t, s)), 0o644)))
 	for _, name := range f.disk.Files() {

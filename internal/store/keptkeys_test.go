@@ -15,7 +15,7 @@ import (
 func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	var sent []*wire.Bundle
-	for serial := range keyring.MostKept + tableKeys {
+	for serial := range keyring.MostKept + keyring.TableKeys {
 		sent = append(sent, sendConfirmed(t, s, serial, 8))
 	}
 	unconfirmed := written(0, len(sent), 8, s.Heads()...)
@@ -25,14 +25,14 @@ func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 	kept = kept[:10*keyring.KeptRowSize].Then(kept)
 	for serial := 0; serial < len(sent); serial += 8 {
 		b := sent[serial]
-		if id, found, err := kept.Recall(fmt.Sprint(serial), b.Messages[0].Payload); err != nil || found != (serial >= tableKeys) || found && id != b.ID {
+		if id, found, err := recallKept(kept, fmt.Sprint(serial), b.Messages[0].Payload); err != nil || found != (serial >= keyring.TableKeys) || found && id != b.ID {
 			t.Fatalf("key %d gives %v, %v", serial, id, err)
 		}
 	}
-	if _, _, err := kept.Recall(fmt.Sprint(tableKeys), []byte("another payload")); !errors.Is(err, ErrKeyReused) {
+	if _, _, err := recallKept(kept, fmt.Sprint(keyring.TableKeys), []byte("another payload")); !errors.Is(err, ErrKeyReused) {
 		t.Errorf("another payload gives %v", err)
 	}
-	if _, found, _ := kept.Recall("unconfirmed", unconfirmed.Messages[0].Payload); found {
+	if _, found, _ := recallKept(kept, "unconfirmed", unconfirmed.Messages[0].Payload); found {
 		t.Error("a message that may have reached nobody counts as sent")
 	}
 }
@@ -40,14 +40,14 @@ func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 func TestAnotherDevicesMessagesDoNotCrowdOutKeptKeys(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	own := sendConfirmed(t, s, 0, 8)
-	for serial := range 3*tableKeys + keyring.MostKept {
+	for serial := range 3*keyring.TableKeys + keyring.MostKept {
 		if must(t, s.Append(written(0, 1+serial, 8, s.Heads()...))); serial%1024 == 0 {
 			must(t, s.Flush())
 		}
 	}
 	kept, err := s.KeepKeys()
 	must(t, err)
-	if id, _, err := kept.Recall("0", own.Messages[0].Payload); id != own.ID {
+	if id, _, err := recallKept(kept, "0", own.Messages[0].Payload); id != own.ID {
 		t.Fatalf("the key gives %v, %v", id, err)
 	}
 }
@@ -57,20 +57,20 @@ func TestAnotherDevicesMessagesDoNotExpireTheLastKeys(t *testing.T) {
 	s := openAsAuthor(t, d)
 	s.segmentBytes = 64 << 10
 	var own []*wire.Bundle
-	for serial := range 10 * tableKeys {
-		if serial%(tableKeys/2) == 0 {
+	for serial := range 10 * keyring.TableKeys {
+		if serial%(keyring.TableKeys/2) == 0 {
 			own = append(own, sendConfirmed(t, s, serial, 8))
 		} else if must(t, s.Append(written(0, serial, 8, s.Heads()...))); serial%256 == 1 {
 			must(t, errors.Join(s.Retain(Limits{Bytes: 256 << 10, UpTo: s.End().Index, Proven: math.MaxUint64}), s.Flush()))
 		}
 	}
-	if most := int64(framed.Copies * (keyring.MostKept + 3*tableKeys) * keyring.RowSize); s.KeyBytes() > most {
+	if most := int64(framed.Copies * (keyring.MostKept + 3*keyring.TableKeys) * keyring.RowSize); s.KeyBytes() > most {
 		t.Errorf("the keys take %d bytes", s.KeyBytes())
 	}
 	must(t, errors.Join(s.Flush(), s.Close()))
 	s = openAsAuthor(t, d)
 	for i, b := range own {
-		if id, _, err := s.Recall(fmt.Sprint(i*tableKeys/2), b.Messages[0].Payload); id != b.ID {
+		if id, _, err := s.Recall(fmt.Sprint(i*keyring.TableKeys/2), b.Messages[0].Payload); id != b.ID {
 			t.Errorf("key %d gives %v, %v", i, id, err)
 		}
 	}
@@ -95,7 +95,12 @@ func TestAnotherDevicesMessagesDoNotCrowdOutKeysOfEarlierMemberships(t *testing.
 			t.Fatal("the last stray is not kept")
 		}
 	}
-	if id, _, err := all.Recall("0", own.Messages[0].Payload); id != own.ID {
+	if id, _, err := recallKept(all, "0", own.Messages[0].Payload); id != own.ID {
 		t.Fatalf("the key gives %v, %v", id, err)
 	}
+}
+
+func recallKept(kept KeptKeys, key string, payload []byte) (wire.ID, bool, error) {
+	sent, found, err := kept.FindKey(KeyForms{Plain: key}, payload)
+	return sent.ID, found, err
 }

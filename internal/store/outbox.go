@@ -16,7 +16,7 @@ import (
 var errKeyUsed = errors.New("a message has already been saved under this key")
 
 // Save adds a solo bundle to the outbox, under an idempotency key unless that is empty. The caller has asked
-// Recall. The next commit makes it durable. After an error nothing has changed.
+// FindKey. The next commit makes it durable. After an error nothing has changed.
 func (s *Store) Save(b *wire.Bundle, key string) error {
 	o := &s.outbox
 	h := outfile.EntryHead{Kind: outfile.KindSaved, Key: keyring.HashKey(key)}

@@ -47,13 +47,13 @@ func knows(t testing.TB, s *Store, key int, b *wire.Bundle) bool {
 
 func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
 	t.Parallel()
-	const count = (mergeWidth+4)*tableKeys + 100
+	const count = (keyring.MergeWidth+4)*keyring.TableKeys + 100
 	d, b := memdisk.New(), written(0, 0, 5)
 	s := open(t, d, 1)
 	must(t, s.Append(b))
 	useKeys(t, s, b, count)
 	s = open(t, d, 2)
-	if len(s.outbox.Uses) > tableKeys || len(s.keyTables) != 5 {
+	if len(s.outbox.Uses) > keyring.TableKeys || len(s.keyTables) != 5 {
 		t.Fatalf("%d keys in memory, and %d tables", len(s.outbox.Uses), len(s.keyTables))
 	}
 	for key := range count + 100 {
@@ -82,14 +82,14 @@ func TestKeysLastWhileTheLogHasTheirMessages(t *testing.T) {
 		}
 	}
 	appendPacked(t, s, 20, 1, 1, trimTo(t, s, 20_000))
-	if knows(t, s, 0, b) || !knows(t, s, count-keyring.MostKept, b) || s.keyBytes() > 2<<20 {
-		t.Fatalf("after trimming, keys take %d bytes", s.keyBytes())
+	if knows(t, s, 0, b) || !knows(t, s, count-keyring.MostKept, b) || s.keyTables.Bytes() > 2<<20 {
+		t.Fatalf("after trimming, keys take %d bytes", s.keyTables.Bytes())
 	}
 }
 
 func TestKeysSurviveACrashAtAnyStepOfAMerge(t *testing.T) {
 	t.Parallel()
-	const count = mergeWidth * tableKeys
+	const count = keyring.MergeWidth * keyring.TableKeys
 	d, b := memdisk.New(), written(0, 0, 5)
 	s := open(t, d, 1)
 	useKeys(t, s, b, count-1)

@@ -187,7 +187,7 @@ func (job *redactJob) copySideFile(s *Store) error {
 // renameCopy puts it in the place of its file. A segment's copy first gets the records that were appended during the commit.
 func (s *Store) renameCopy(job *redactJob) (err error) {
 	if job.side != "" {
-		s.remnants.rewind()
+		s.remnants.Rewind()
 		s.namesUnsynced, s.maintenanceDue = true, true
 		return s.fs.Rename(framed.Temporary(job.copy), job.copy)
 	}

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/remnant"
 )
 
 const (
@@ -48,7 +49,7 @@ type retention struct {
 	// lastLedger is the greatest number that a ledger may have been given, even by a trim that then failed.
 	lastLedger uint64
 	// sideHeights holds what the last trim has left in each remnant and shelved file, so that most trims read none.
-	sideHeights map[string]heightRange
+	sideHeights map[string]remnant.Heights
 	// noRoom is true if the last commit that borrowed the reserve has found the disk full all the same.
 	noRoom bool
 	// unwritten holds the stubs that the next commit writes.
@@ -61,7 +62,7 @@ type retention struct {
 func (s *Store) Retain(l Limits) error {
 	l.Age = min(l.Age, math.MaxInt64/2) // 146 years, so that twice the limit is a duration too
 	s.retention.limits, s.segmentBytes = l, logfile.SegmentBytes
-	if err := s.noticeClock(); err != nil {
+	if err := s.clock.Look((*datedLog)(s)); err != nil {
 		return err
 	}
 	total := s.sealedBytes()
@@ -75,7 +76,7 @@ func (s *Store) Retain(l Limits) error {
 	// Only sealed segments are trimmed, so one that has its share of a limit must close even if nothing follows.
 	g := s.active()
 	large := l.Bytes > 0 && total > l.Bytes && g.Size >= s.segmentBytes
-	if g.Records > 0 && (large || l.Age > 0 && s.now()-g.Oldest > int64((l.Age/past.TrimSteps).Seconds())) {
+	if g.Records > 0 && (large || l.Age > 0 && s.clock.Now()-g.Oldest > int64((l.Age/past.TrimSteps).Seconds())) {
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -112,7 +113,7 @@ func (s *Store) sealedBytes() (total int64) {
 
 // expired reports whether there is an age limit, and a date is more than age ago.
 func (s *Store) expired(date int64, age time.Duration) bool {
-	return s.retention.limits.Age > 0 && s.checkedNow()-date-s.doubted(date) > int64(age.Seconds())
+	return s.retention.limits.Age > 0 && s.clock.Age(date, s.retention.limits.Age) > int64(age.Seconds())
 }
 
 // planTrim returns the next step towards the limits, or nil: some whole segments, or the front of the oldest.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/age"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
@@ -200,7 +201,7 @@ func TestAgeLimitSetLaterKeepsAboutThatLong(t *testing.T) {
 		p.now += silence
 		p.limits.Age = 30 * day
 		p.restart()
-		p.wait(settling)
+		p.wait(age.Settling)
 		for range 45 {
 			p.wantAges(fmt.Sprint("after a silence of ", silence))
 			p.wait(day)
@@ -254,7 +255,7 @@ func TestClockSetWhileTheNodeIsStopped(t *testing.T) {
 		p.hear(1, 10, 0)
 		p.now += 40 * day
 		p.restart()
-		p.wait(settling)
+		p.wait(age.Settling)
 		p.wantAges(name + ", and then it was off for 40 days")
 	}
 }

@@ -22,7 +22,7 @@ func (s *Store) planRewrite() *outfile.RewriteJob {
 	for _, b := range o.Bundles {
 		since = min(since, s.indexBefore(b.ID))
 	}
-	return o.BeginRewrite(since, s.End().Index, s.appendKeyTables(nil))
+	return o.BeginRewrite(since, s.End().Index, s.keyTables.Append(nil))
 }
 
 // addRewrite has the commit write the new files beside its own syncs.

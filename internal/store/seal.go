@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/store/age"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
@@ -39,7 +40,7 @@ type indexJob struct {
 // planSealing returns nil if there is nothing to seal, or the next step must wait for room in a commit.
 func (s *Store) planSealing(room bool) *sealing {
 	closed := s.rank(s.durable.Number)
-	if s.indexDue || s.manifestDue || s.clock.due || closed > s.sealed+1 {
+	if s.indexDue || s.manifestDue || s.clock.Due || closed > s.sealed+1 {
 		return s.planWholeSealing(closed)
 	}
 	if !room || closed == s.sealed && s.chainsLag < chainsStep {
@@ -70,14 +71,14 @@ func (s *Store) planWholeSealing(closed int) *sealing {
 			plan.indexes = append(plan.indexes, indexJob{g, g.Summary, g.table})
 		}
 	}
-	if s.clock.due {
-		plan.clock = s.clock.append(nil)
+	if s.clock.Due {
+		plan.clock = s.clock.Append(nil)
 	}
 	if closed > s.sealed || s.manifestDue && closed > 0 {
 		last := s.segments[closed-1]
 		plan.manifest, plan.through, plan.names = encodeManifest(s.segments[:closed], last.heads), last.Number, true
 	}
-	s.indexDue, s.manifestDue, s.clock.due = false, false, false
+	s.indexDue, s.manifestDue, s.clock.Due = false, false, false
 	return plan
 }
 
@@ -106,7 +107,7 @@ func (p *sealing) run(s *Store) (err error) {
 		err = s.fs.SyncDir(s.dir)
 	}
 	if err == nil && p.clock != nil {
-		err = smallfile.Write(s.fs, s.path(clockName), p.clock)
+		err = smallfile.Write(s.fs, s.path(age.FileName), p.clock)
 	}
 	if err == nil && p.chainsLag != nil {
 		if p.chainsLag, err = s.updateChains(p.chainsLag); p.chainsLag == nil {
@@ -118,7 +119,7 @@ func (p *sealing) run(s *Store) (err error) {
 
 // sealAgain leaves what a commit has failed to write to the next.
 func (s *Store) sealAgain(p *sealing) {
-	s.indexDue, s.manifestDue, s.clock.due = true, s.manifestDue || p.manifest != nil, s.clock.due || p.clock != nil
+	s.indexDue, s.manifestDue, s.clock.Due = true, s.manifestDue || p.manifest != nil, s.clock.Due || p.clock != nil
 }
 
 func (s *Store) finishSealing(p *sealing) {

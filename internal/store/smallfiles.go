@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"kestrel.example/skein/internal/store/age"
 	"kestrel.example/skein/internal/store/past"
 	"kestrel.example/skein/internal/store/smallfile"
 )
@@ -26,7 +27,7 @@ var smallFiles = map[string]func(*Store) []byte{
 	past.PassedName:                           func(s *Store) []byte { v := s.waivers.Stored(); return v.AppendFormat2(nil) },
 	past.BorrowedName:                         func(s *Store) []byte { v := s.waivers.Stored(); return v.Borrowed.Append(nil) },
 	past.SkippedName:                          (*Store).skippedData,
-	clockName:                                 func(s *Store) []byte { return s.clock.append(nil) },
+	age.FileName:                              func(s *Store) []byte { return s.clock.Append(nil) },
 }
 
 func isSmallFile(name string) bool { return smallFiles[name] != nil }

@@ -148,7 +148,7 @@ func TestKeysOutliveConfirmationWithinABound(t *testing.T) {
 		must(t, errors.Join(s.Save(payload, fmt.Sprint(i)), s.Flush()))
 		s.Confirm(payload.ID)
 	}
-	if d.Usage()-s.keyBytes() > 2<<20 {
+	if d.Usage()-s.keyTables.Bytes() > 2<<20 {
 		t.Errorf("the outbox takes %d bytes", d.Usage())
 	}
 	unmet.Bound(t, d.Usage() <= 2<<20, "with the tables of keys, %d bytes are on disk, want at most 2 MiB", d.Usage())

@@ -76,7 +76,7 @@ func TestStraysUnderAnyMarkAndWithOneTagAreAllFound(t *testing.T) {
 func TestStrayOutlastsTheTableOfAnEarlierOneWithItsTag(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	must(t, s.Append(tagged(1, 7, "one")))
-	useKeys(t, s, written(0, 0, 1), tableKeys)
+	useKeys(t, s, written(0, 0, 1), keyring.TableKeys)
 	later := tagged(2, 7, "other", s.Heads()...)
 	must(t, s.Append(later))
 	s.keyTables = nil // as when they expire
@@ -88,8 +88,8 @@ func TestKeysOfALostOutboxAreFoundBehindAllThatCanReturnToIt(t *testing.T) {
 	d := memdisk.New()
 	s := openAsAuthor(t, d)
 	var all []*wire.Bundle
-	for i := range 3 * tableKeys {
-		all = append(all, sendConfirmed(t, s, i, 2*MaxOutboxBytes/(3*tableKeys)))
+	for i := range 3 * keyring.TableKeys {
+		all = append(all, sendConfirmed(t, s, i, 2*MaxOutboxBytes/(3*keyring.TableKeys)))
 	}
 	must(t, errors.Join(s.Flush(), d.Remove(s.outboxPath()), d.Remove(s.path(outfile.SpareName))))
 	for range 2 {
@@ -109,7 +109,7 @@ func TestKeysThatATableLosesInBothCopiesAreFoundByTheirMessages(t *testing.T) {
 			d := memdisk.New()
 			s := openAsAuthor(t, d)
 			var all []*wire.Bundle
-			for i := range tableKeys + 200 {
+			for i := range keyring.TableKeys + 200 {
 				all = append(all, sendConfirmed(t, s, i, 1))
 			}
 			must(t, errors.Join(s.Flush(), s.Flush()))
@@ -138,7 +138,7 @@ func TestKeysThatATableLosesInBothCopiesAreFoundByTheirMessages(t *testing.T) {
 func TestMessageIsNotLoggedWhileItsRowCannotBeLookedUp(t *testing.T) {
 	d := memdisk.New()
 	s := openAsAuthor(t, d)
-	useKeys(t, s, written(0, 0, 1), tableKeys)
+	useKeys(t, s, written(0, 0, 1), keyring.TableKeys)
 	d.SetHook(func(op memdisk.Op, name string) error {
 		if op == memdisk.OpRead && keyring.IsTable(name) {
 			return errors.New("input/output error")
@@ -158,7 +158,7 @@ func TestKeysOfATableWhoseFilesAreGoneAreFoundByTheirMessages(t *testing.T) {
 	d := memdisk.New()
 	s := openAsAuthor(t, d)
 	var all []*wire.Bundle
-	for i := range tableKeys + 200 {
+	for i := range keyring.TableKeys + 200 {
 		all = append(all, sendConfirmed(t, s, i, 1))
 	}
 	must(t, errors.Join(s.Flush(), d.Remove(s.name(1, keyring.Suffixes[0])), d.Remove(s.name(1, keyring.Suffixes[1]))))
@@ -166,7 +166,7 @@ func TestKeysOfATableWhoseFilesAreGoneAreFoundByTheirMessages(t *testing.T) {
 		if s = openAsAuthor(t, d); s.lostKeyTable != lost {
 			t.Errorf("table %d counts as lost", s.lostKeyTable)
 		}
-		wantStrays(t, s, all[:tableKeys]...)
+		wantStrays(t, s, all[:keyring.TableKeys]...)
 		must(t, s.Flush())
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/paged"
 	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/store/remnant"
 )
 
 // trimTarget is a sealed segment whose first records are to be trimmed.
@@ -212,7 +213,7 @@ func (s *Store) drop(job *trimJob) error {
 			s.deleteLater(number, past.StubSuffix)
 		}
 	}
-	s.retention.sideHeights = make(map[string]heightRange, len(job.sideFiles))
+	s.retention.sideHeights = make(map[string]remnant.Heights, len(job.sideFiles))
 	for _, f := range job.sideFiles {
 		s.retention.sideHeights[f.name] = f.heights
 	}

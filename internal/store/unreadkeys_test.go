@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/keyring"
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/past"
 )
@@ -13,7 +14,7 @@ import (
 func TestKeyWhoseTableCannotBeReadIsNotTakenForNew(t *testing.T) {
 	d, b := memdisk.New(), written(0, 0, 1)
 	s := openAsAuthor(t, d)
-	useKeys(t, s, b, tableKeys)
+	useKeys(t, s, b, keyring.TableKeys)
 	d.SetHook(failOn(memdisk.OpRead))
 	if _, found, err := s.FindKey(KeyForms{Plain: "0"}, b.Messages[0].Payload); found || !errors.Is(err, errInjected) {
 		t.Fatalf("it is found: %v, with %v", found, err)

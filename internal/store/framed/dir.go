@@ -49,8 +49,7 @@ func (d Dir) Numbered(number uint64, suffix string) string {
 	return d.Join(fmt.Sprintf("%08d%s", number, suffix))
 }
 
-// RemoveDurably removes a leftover for good, so that a later Open never finds what this one ignored.
-// RemoveDurably removes a file that may not exist, and syncs the folder.
+// RemoveDurably removes a file that may not exist, and syncs the folder, so that a later Open never finds what this one ignored.
 func (d Dir) RemoveDurably(name string) error {
 	if err := Remove(d.FS, name); err != nil {
 		return err

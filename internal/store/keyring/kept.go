@@ -95,8 +95,3 @@ func (k KeptKeys) recall(hash Key, payload []byte) (id wire.ID, found bool, err 
 	}
 	return wire.ID{}, false, nil
 }
-
-func (k KeptKeys) Recall(key string, payload []byte) (wire.ID, bool, error) {
-	sent, found, err := k.FindKey(KeyForms{Plain: key}, payload)
-	return sent.ID, found, err
-}
