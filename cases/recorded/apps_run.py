@@ -17,6 +17,8 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   splits    the network is split in two now and then, keepers included
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
   wipe rollback replace resize    what else befalls keepers, one at a time
+  quota     the fleet refuses new messages now and then       expire=BYTES  keepers trim       uplink=MBIT   so that members send backlogs
+  starve=N  for half the run, all nodes and keepers share one core with N busy loops
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
 import contextlib, fcntl, os, pickle, re, struct, sys, zlib
 sys.dont_write_bytecode = True
@@ -423,6 +425,8 @@ class Fleet:
         self.text = self.command("pass", "--account", "kestrel").strip()
         for keeper in self.keepers:
             keeper.start()
+        if "expire" in MODE:
+            self.change("set", "--retain-bytes", MODE["expire"])
 
     def command(self, verb: str, *words: str) -> str:
         return self.run.net.inside(self.desk.ns, lambda: sh(self.run.net.binary, "fleet", verb, self.dir, *words))
@@ -453,9 +457,13 @@ class Fleet:
         self.run.record["refills"].append(dict(why=why, t0=t0, whole=until(self.whole, 150, 1), t1=now()))
 
     def live(self) -> None:
-        kinds = [kind for kind in ("wipe", "rollback", "replace", "resize", "blackout") if kind in MODE]
+        kinds = [kind for kind in ("wipe", "rollback", "replace", "resize", "blackout", "quota") if kind in MODE]
         while kinds and self.run.pause(self.rng.uniform(3, 20)):
             kind, keeper, span = self.rng.choice(kinds), self.rng.choice(self.keepers), self.rng.choice([0.2, 3, 12])
+            if kind == "quota":
+                row, (close, reopen) = keeper.note("faults", kind=kind, t0=now()), self.rng.choice([("set --channel-bytes 40000", "set --channel-bytes 0"), ("revoke kestrel", "revoke kestrel --undo")])
+                self.change(*close.split()), sleep(span * 2), self.change(*reopen.split()), row.update(t1=now())
+                continue
             if kind == "blackout":
                 with contextlib.ExitStack() as held:
                     for k in self.keepers:
@@ -478,14 +486,14 @@ class Fleet:
             self.mend("a cut"), run.cut(keeper.ip4, True)
             new = App(run, "n" + keeper.name[1:], run.home(), {}, 0)
             new.binary = run.net.binary
-            t0, (status, reply) = now(), new.start().join(run.invite).call("POST", "/sync?wait=40&by=keepers", timeout=50)
-            new.note("newcomers", t0=t0, status=status, reply=reply, ids={m.get("id") for m in new.log()}), new.kill(), run.cut(keeper.ip4, False)
+            t0, (status, reply) = now(), new.start().join(run.invite).call("POST", f"/sync?wait={100 if 'expire' in MODE else 40}&by=keepers", timeout=110)
+            new.note("newcomers", t0=t0, status=status, reply=reply, ids={m.get("id") for m in new.log()}, told=new.status().get("skipped")), new.kill(), run.cut(keeper.ip4, False)
 
 class Run:
     def __init__(self, net: Net):
         self.net, self.apps, self.lives, self.quiet, self.over, self.off = net, [], [], False, False, set()
         self.epochs, self.devices, self.images = itertools.count(), itertools.count(), number("phones", 8) < 30
-        self.attached, self.lowered, self.keeper_flags = False, {}, ["--tunnel", ":443"] * ("offices" in MODE)
+        self.attached, self.lowered, self.keeper_flags = False, {}, ["--tunnel", ":443"] * ("offices" in MODE) + ["--uplink", MODE.get("uplink")] * ("uplink" in MODE)
         self.offices, self.walls = itertools.cycle(["offices" in MODE, False]), []
         self.record = collections.defaultdict(list, began=now(), mode=MODE, seed=sys.argv[2])
 
@@ -521,6 +529,19 @@ class Run:
             self.cut("", False), sleep(rng.choice([3, 10, 35]))
             self.walls = []
             self.cut("", False), [app.note("faults", kind="split", t0=t0, t1=now()) for app in self.apps]
+
+    def starve(self, keepers: list[Keeper]) -> None:
+        def confine(cores: set[int]) -> None:
+            for task in (task for x in self.apps + keepers for task in glob.glob(f"/proc/{x.proc.pid}/task/*")):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(os.path.basename(task)), cores)
+        self.pause(number("secs", 150) / 5)
+        cores, t0 = os.sched_getaffinity(0), now()
+        loops = [subprocess.Popen(["taskset", "-c", str(max(cores)), "sh", "-c", "while :; do :; done"], start_new_session=True) for _ in range(int(MODE["starve"]))]
+        while now() < t0 + number("secs", 150) / 2:
+            confine({max(cores)}), sleep(1)
+        [(loop.kill(), loop.wait()) for loop in loops], confine(cores), confine(cores)  # the second call gets threads that began during the first
+        self.record["famines"].append(dict(t0=t0, t1=now()))
 
     def pause(self, seconds: float) -> bool:
         """Waits, and returns whether the faults still go on."""
@@ -623,6 +644,8 @@ def case(net: Net) -> tuple[bool, str]:
         run.lives.append(net.spawn(run.attach, fleet, apps[0]))
     if "splits" in MODE:
         run.lives.append(net.spawn(run.split, fleet.keepers if fleet else []))
+    if "starve" in MODE:
+        run.lives.append(net.spawn(run.starve, fleet.keepers if fleet else []))
     if "old" in MODE:
         sleep(number("secs", 150) * 0.3), introducer.kill(), run.introduce(introducer, net.binary)
     sleep(run.record["began"] + number("secs", 150) - now())
