@@ -1,8 +1,12 @@
 package folder
 
 import (
+	"crypto/ed25519"
+	"slices"
+
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
 )
 
 // PeekNames returns the names of the channels that a folder is in. It writes nothing, so a node may be running on it.
@@ -24,4 +28,22 @@ func PeekNames(fsys disk.FS) (map[wire.ChannelID]string, error) {
 		}
 	}
 	return names, nil
+}
+
+// PeekKey returns the folder's key. It writes nothing.
+func PeekKey(fsys disk.FS) (ed25519.PrivateKey, error) {
+	seed, err := smallfile.Peek(fsys, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	if len(seed) != ed25519.SeedSize {
+		return nil, wire.ErrMalformed
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// Unused reports whether no node has run in a folder, which need not exist. It writes nothing.
+func Unused(fsys disk.FS) bool {
+	channels, _ := fsys.List(channelsDir)
+	return len(channels) == 0 && !slices.ContainsFunc(nodeFiles, func(name string) bool { return smallfile.Is(fsys, name) })
 }

@@ -26,3 +26,11 @@ type GapWait struct {
 	// MissingSince is when it was first missing under a GiveUpAfter, in Unix milliseconds, or zero.
 	MissingSince int64 `json:"missing_since,omitempty"`
 }
+
+// Held is how long the unconfirmed messages from First to Last have waited for further receipts, so that runs which are
+// each too short for that wait add up. Losing it only costs time.
+type Held struct {
+	First wire.ID       `json:"first"`
+	Last  wire.ID       `json:"last"`
+	For   time.Duration `json:"for"`
+}
