@@ -13,6 +13,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any, Optional
 
 folder, channel, database = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
 direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the token
@@ -20,14 +21,14 @@ db = sqlite3.connect(database)
 db.execute("CREATE TABLE IF NOT EXISTS messages (position TEXT, id TEXT, author TEXT, payload BLOB)")
 
 
-def request(path, headers, body=None):
+def request(path: str, headers: dict[str, str], body: Optional[bytes] = None) -> http.client.HTTPResponse:
     url = f"{(folder / 'url').read_text()}/v1/channels/{channel}/{path}"
     headers["Authorization"] = f"Bearer {(folder / 'token').read_text(encoding='utf-8-sig').strip()}"
     # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
     return direct.open(urllib.request.Request(url, body, headers), timeout=40)
 
 
-def handle(message):
+def handle(message: dict[str, Any]) -> None:
     if message.get("repeat") or message.get("void"):  # a second try of a send, or no member's message
         return
     payload = base64.b64decode(message["payload"])
@@ -40,7 +41,7 @@ def handle(message):
     print(message["id"], flush=True)
 
 
-def follow():
+def follow() -> None:
     last = db.execute("SELECT position FROM messages ORDER BY rowid DESC LIMIT 1").fetchone()
     with request("stream", {"Last-Event-ID": last[0] if last else ""}) as stream:
         for line in stream:
