@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/record"
@@ -24,7 +25,8 @@ type Invite struct {
 	// Members are addresses at which members could be reached when the invite was made.
 	Members []netip.AddrPort
 
-	owned *record.Ownership
+	keepers []fleet.Keeper
+	owned   *record.Ownership
 }
 
 // NewInvite returns an invite to a new channel, with a random secret. The channel is sealed: its payloads are encrypted
@@ -41,11 +43,14 @@ func ParseInvite(text string) (Invite, error) {
 }
 
 func publicInvite(inv invite.Invite) Invite {
-	return Invite{inv.Secret, inv.Name, inv.Introducers, inv.IntroducerNames, inv.Members, inv.Owned}
+	return Invite{inv.Secret, inv.Name, inv.Introducers, inv.IntroducerNames, inv.Members, inv.Keepers, inv.Owned}
 }
 
 func (inv Invite) inner() invite.Invite {
-	return invite.Invite{Secret: inv.Secret, Name: inv.Name, Introducers: inv.Introducers, IntroducerNames: inv.IntroducerNames, Members: inv.Members, Owned: inv.owned}
+	return invite.Invite{
+		Secret: inv.Secret, Name: inv.Name, Introducers: inv.Introducers, IntroducerNames: inv.IntroducerNames,
+		Members: inv.Members, Keepers: inv.keepers, Owned: inv.owned,
+	}
 }
 
 // AddIntroducers puts introducers before those that inv has. Each is "host:port", with an address or a DNS name.

@@ -102,10 +102,8 @@ func (w *way) Servers() (servers []fallback.Server, awake bool) {
 		channels := slices.DeleteFunc(e.Channels(), func(c *engine.Channel) bool { return !c.Awake() })
 		keepers := map[fleet.Keeper]bool{}
 		for _, c := range channels {
-			if list := c.Fleet(); list != nil {
-				for _, k := range list.Seats(c.ID()) {
-					keepers[k] = true
-				}
+			for _, k := range keepersOf(c) {
+				keepers[k] = true
 			}
 		}
 		for _, server := range e.Called() {
@@ -122,6 +120,15 @@ func (w *way) Servers() (servers []fallback.Server, awake bool) {
 		}
 	})
 	return servers, awake
+}
+
+// keepersOf returns a channel's keepers by the fleet's list, or else by the invite.
+func keepersOf(c *engine.Channel) []fleet.Keeper {
+	if list := c.Fleet(); list != nil {
+		seats := list.Seats(c.ID())
+		return seats[:]
+	}
+	return c.Settings().Keepers
 }
 
 func (w *way) SendUDP(to netip.AddrPort, packet []byte) {

@@ -80,12 +80,18 @@ type walledChannel struct {
 }
 
 func newWalledChannel(t *testing.T) *walledChannel {
-	w := &walledChannel{introducer: newFirewalled(false), hosts: map[string]*tunnelHost{}, roots: x509.NewCertPool()}
+	w := &walledChannel{introducer: newFirewalled(false)}
 	var serving sync.WaitGroup
 	serving.Go(func() { Check(skein.ServeIntroducer(t.Context(), w.introducer)) })
 	t.Cleanup(serving.Wait)
 	inv := skein.NewInvite("office")
 	Check(inv.AddIntroducers(w.introducer.LocalAddr().String()))
+	return w.found(t, inv)
+}
+
+// found adds the tunnels to an invite, and has Ann write.
+func (w *walledChannel) found(t *testing.T, inv skein.Invite) *walledChannel {
+	w.hosts, w.roots = map[string]*tunnelHost{}, x509.NewCertPool()
 	for range 2 {
 		ctx, cancel := context.WithCancel(t.Context())
 		host := &tunnelHost{Server: tunnel.NewServer(tunnel.Limits{})}
@@ -136,6 +142,18 @@ func TestANodeFollowsItsFirewall(t *testing.T) {
 			t.Errorf("the node has %+v, and the channel %+v", node.Status(), c.Status().Way)
 		}
 	}
+}
+
+func TestANewcomerWithoutUDPOrIntroducerFindsTheKeepers(t *testing.T) {
+	t.Parallel()
+	w, dir := new(walledChannel).found(t, skein.NewInvite("office")), t.TempDir()
+	Check(w.ann.AttachFleet(Context(t), StartFleet(t, "").Pass))
+	node, _ := w.enter(t, dir, skein.Options{Conn: newFirewalled(true), TunnelRoots: x509.NewCertPool()})
+	if way := awaitWay(t, node, "blocked"); !strings.Contains(way.Error, "unknown authority") {
+		t.Errorf("the way is %+v", way)
+	}
+	Check(node.Close())
+	w.converse(t, Open(t, dir, skein.Options{Conn: newFirewalled(true), TunnelRoots: w.roots}).Channels()[0])
 }
 
 func TestAFailedTunnelIsReplaced(t *testing.T) {

@@ -3,10 +3,11 @@
 // The text is "skein", a version digit, and these bytes in lower-case base32:
 //
 //	groups | secret[32] | length, name | count, addresses (introducers)
-//	       | count, addresses (members) | ownership, in version 2 | count, texts (introducers by name) | zeros | CRC-32C[4]
+//	       | count, addresses (members) | ownership, in version 2 | count, texts (introducers by name)
+//	       | count, { key[32], address } (keepers) | zeros | CRC-32C[4]
 //
-// The names and their count are left out if there are none. groups is the whole length in units of 5 bytes, which the zeros round it up to. As the text states
-// its own length, a parser finds its end without relying on what follows it.
+// Empty lists of names and keepers at the end are left out. groups is the whole length in units of 5 bytes, which the zeros
+// round it up to. As the text states its own length, a parser finds its end without relying on what follows it.
 package invite
 
 import (
@@ -20,9 +21,11 @@ import (
 	"math"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
@@ -67,6 +70,9 @@ type Invite struct {
 	IntroducerNames []string
 	// Members are addresses at which members could be reached when the invite was made.
 	Members []netip.AddrPort
+	// Keepers were the channel's when the invite was made. A newcomer without UDP needs their keys to open their tunnels.
+	// The text leaves them out if it has no room.
+	Keepers []fleet.Keeper
 	// Owned is nil unless the channel has an owner. Only a node that is in such a channel can do without it.
 	Owned *record.Ownership
 }
@@ -94,6 +100,8 @@ func (inv Invite) Check() error {
 		return fmt.Errorf("%w: its secret is a keeper's, which cannot read", ErrInvalid)
 	case inv.Secret.Traits()&^(wire.Sealed|wire.Owned) != 0:
 		return errVersion
+	case slices.ContainsFunc(inv.Keepers, func(k fleet.Keeper) bool { return !hosts.Dialable(k.Addr) }):
+		return errDamaged
 	case len(inv.Name) > MaxName || !utf8.ValidString(inv.Name):
 		return fmt.Errorf("%w: a channel's name is at most %d bytes of UTF-8", ErrInvalid, MaxName)
 	}
@@ -123,8 +131,18 @@ func (inv Invite) String() string {
 	if inv.Owned != nil {
 		b, version = inv.Owned.Append(b), ownedVersion
 	}
-	if len(inv.IntroducerNames) > 0 {
+	if len(inv.IntroducerNames)+len(inv.Keepers) > 0 {
 		b = hosts.AppendTexts(b, inv.IntroducerNames)
+	}
+	if len(inv.Keepers) > 0 {
+		b = append(b, byte(len(inv.Keepers)))
+		for _, k := range inv.Keepers {
+			b = wire.AppendAddr(append(b, k.Key[:]...), k.Addr)
+		}
+		if len(b)+crc32.Size > math.MaxUint8*groupBytes {
+			inv.Keepers = nil
+			return inv.String()
+		}
 	}
 	for (len(b)+crc32.Size)%groupBytes != 0 {
 		b = append(b, 0)
@@ -223,6 +241,13 @@ func decode(text string, owned bool) (Invite, error) {
 	}
 	if r.Len() > 0 {
 		inv.IntroducerNames = hosts.ReadTexts(&r)
+	}
+	if r.Len() > 0 {
+		for range r.Count(fleet.Seats) {
+			var key wire.Key
+			r.Fill(key[:])
+			inv.Keepers = append(inv.Keepers, fleet.Keeper{Key: key, Addr: r.Addr()})
+		}
 	}
 	if r.Err() != nil || len(bytes.TrimLeft(r.Bytes(r.Len()), "\x00")) > 0 {
 		return Invite{}, errDamaged

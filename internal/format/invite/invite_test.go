@@ -11,6 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -103,6 +104,21 @@ func TestCheck(t *testing.T) {
 	largest.Members = nine[1:]
 	if got, err := Parse(largest.String()); err != nil || !reflect.DeepEqual(got, largest) {
 		t.Errorf("the largest invite came back as %#v, %v", got, err)
+	}
+}
+
+func TestKeepersFitTheLargestOpenInvite(t *testing.T) {
+	for _, names := range [][]string{nil, slices.Repeat([]string{strings.Repeat("a", 98) + ":1"}, MaxAddrs)} {
+		inv := New(strings.Repeat("x", MaxName))
+		inv.IntroducerNames, inv.Members = names, slices.Repeat(sample.Members[:1], MaxAddrs)
+		inv.Keepers = slices.Repeat([]fleet.Keeper{{Key: wire.Key{7}, Addr: sample.Members[0]}}, fleet.Seats)
+		if got, err := Parse(inv.String()); err != nil || !reflect.DeepEqual(got, inv) {
+			t.Errorf("it came back as %#v, %v", got, err)
+		}
+		inv.Keepers[0].Addr = netip.MustParseAddrPort("0.0.0.0:7500")
+		if _, err := Parse(inv.String()); !errors.Is(err, ErrInvalid) {
+			t.Errorf("a keeper with no address: %v", err)
+		}
 	}
 }
 
