@@ -31,6 +31,10 @@ And a server that quotes a bad request would show the member the nonce. So nothi
 A field in rosters cannot reach a newcomer that has never had UDP, and a field in invites leaves out those already handed out. So the rule is a convention: port 443 of the hosts that it knows anyway.
 Any other place is one more entry in the list of introducers, which invites, tickets and replacements already carry. Keepers are known by address, for which few operators have a certificate, so they may show their own key instead.
 
+That left out the newcomer to a channel with keepers and no introducer. Its invite had the keepers' addresses among the members', so it knew of no server and tried no tunnel.
+Now an invite names the three keepers with their keys, which adds about 190 characters. Dialling port 443 of every member would have needed no new field, but it calls on people's homes, and must accept any certificate.
+Half of each key would do, and save 77 characters, at the price of a second way to name a keeper. An invite from before the fleet was attached still needs an introducer.
+
 ## When does it switch?
 
 Silence alone is no proof. If it were, one dead introducer would move a whole channel into a tunnel that is still up. Nor is hearing somebody: colleagues answer through any firewall.
