@@ -68,3 +68,8 @@ The seventh is harsher than the whole in one way: the busy channel keeps its rat
 But a shortage must cost time and no more, and this one fed itself. Searches, thousands of heads, and frames that queued and never left took the CPU that was short.
 
 These runs took 123 core-hours.
+
+## With nodes that know when they are late
+
+**The question:** does the seventh hold, now that a node [offers less work while it is short of CPU](short-of-cpu.md)? That cured 600 phones on one machine, but only a seventh gives keepers their full load. It needs run 6's 35 machines.
+If it holds, the three questions above get their 256 machines. A fourth needs 64 of them: how does this version compare with gossipsub at 2,000 members, which take a core for every three?
