@@ -116,3 +116,10 @@ func (g *Group) replace(now mono.Time, p *Peer) {
 	p.shed, p.offers, p.keepUntil = true, 0, now
 	g.wake(now)
 }
+
+// Shun stops counting on a link that the channel has no use for. It stays open until there is another, since a
+// member that was sent away would dial again.
+func (g *Group) Shun(now mono.Time, p *Peer) {
+	g.replace(now, p)
+	g.SetUse(now, p, Unused)
+}
