@@ -46,6 +46,18 @@ func TestABacklogComesFromHelpersOnceAndWithinTheirRate(t *testing.T) {
 	}
 }
 
+func TestHelpersServeAVisitorWhoseKeepersNameEverNewerHeads(t *testing.T) {
+	w := newWorld(t, 1)
+	holders, phone := append(w.rush(12, time.Minute), w.keepers...), w.phone()
+	ended := phone.look()
+	for range 60 {
+		give(w.keepers[0].chain(10, 1860), holders...)
+		ended = phone.look()
+		w.run(trip/2, nil)
+	}
+	w.within(20, "the last look", ended)
+}
+
 func TestHelpersThatFailCostOnlyTime(t *testing.T) {
 	for name, fault := range map[string]func(*node){
 		"dies":           func(h *node) { h.dead = true },

@@ -106,6 +106,10 @@ func (v *Visitor) beginPass() {
 		v.usedHelp, v.sources[v.namedBy].tried = false, nil
 	}
 	gaps := v.member.Gaps()
+	leftOut := func(id wire.ID) bool { return id.Height <= topOf(v.named) && !v.member.Holds(id) }
+	if !slices.ContainsFunc(gaps, leftOut) && !slices.ContainsFunc(v.named, leftOut) { // newer heads are no reason to go deeper
+		v.depth = 0
+	}
 	for seat := range v.sources {
 		s := &v.sources[seat]
 		named := slices.DeleteFunc(slices.Concat(gaps, s.heads), func(id wire.ID) bool { return id.Height > topOf(s.heads) || s.tried[id] || v.member.Holds(id) })
