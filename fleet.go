@@ -67,15 +67,15 @@ func (c *Channel) AttachFleet(ctx context.Context, pass string) error {
 	if err := c.admitFleet(ctx, parsed.List.Fleet); err != nil {
 		return err
 	}
-	return c.runErrand(ctx, func(now mono.Time, done func(error)) *engine.Errand { return c.inner.AttachFleet(now, parsed, done) })
+	return c.runErrand(ctx, func(now mono.Time, done func(error)) func() { return c.inner.AttachFleet(now, parsed, done) })
 }
 
 // runErrand waits until two keepers have what start hands them.
-func (c *Channel) runErrand(ctx context.Context, start func(now mono.Time, done func(error)) *engine.Errand) error {
+func (c *Channel) runErrand(ctx context.Context, start func(now mono.Time, done func(error)) (stop func())) error {
 	result := &outcome{settled: make(chan struct{})}
-	var errand *engine.Errand
+	stop := func() {}
 	err := c.with(func(now mono.Time) error {
-		errand = start(now, func(err error) {
+		stop = start(now, func(err error) {
 			if !errors.Is(err, engine.ErrLeft) { // await tells closing from leaving
 				result.err = err
 				close(result.settled)
@@ -89,7 +89,7 @@ func (c *Channel) runErrand(ctx context.Context, start func(now mono.Time, done 
 	if err == nil || !errors.Is(err, ctx.Err()) {
 		return explainRefusal(err)
 	}
-	c.node.step(func(*engine.Node, mono.Time) { c.inner.StopErrand(errand) })
+	c.node.step(func(*engine.Node, mono.Time) { stop() })
 	return fmt.Errorf("%w: no two of them have answered: %w", ErrNoKeepers, err)
 }
 

@@ -12,7 +12,6 @@ import (
 	"kestrel.example/skein/internal/format/pushbody"
 	"kestrel.example/skein/internal/format/seal"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/push"
 )
 
@@ -30,13 +29,15 @@ type Subscription struct {
 // Subscribe has the keepers push the channel's new messages to this node's key, in place of any earlier subscription.
 // It lasts for 90 days, so repeat it at each start. It returns and fails like [Channel.AttachFleet], or with
 // [ErrBadPush] if the endpoint is not at the fleet's gateway.
+//
+// After [ErrNoKeepers] the node goes on trying by itself, whenever the channel is awake and has keepers, and across restarts.
 func (c *Channel) Subscribe(ctx context.Context, s Subscription) error {
 	if _, err := ecdh.P256().NewPublicKey(s.PublicKey); s.Endpoint == "" {
 		s = Subscription{}
 	} else if err != nil || len(s.Auth) != pushbody.AuthSize || len(s.Endpoint) > push.MaxEndpoint {
 		return fmt.Errorf("%w: a subscription has an endpoint of up to %d bytes, a P-256 key and a secret of %d bytes", ErrBadPush, push.MaxEndpoint, pushbody.AuthSize)
 	}
-	return c.runErrand(ctx, func(now mono.Time, done func(error)) *engine.Errand {
+	return c.runErrand(ctx, func(now mono.Time, done func(error)) func() {
 		return c.inner.Subscribe(now, push.Target(s), done)
 	})
 }

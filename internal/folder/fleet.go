@@ -11,8 +11,17 @@ type Fleet struct {
 	List []byte `json:"list,omitempty"`
 	// Kept may lag behind by a few seconds after a crash. The member then asks again.
 	Kept Kept `json:"kept,omitzero"`
-	// Subscribed is true if the app has asked for pushes.
-	Subscribed bool `json:"subscribed,omitempty"`
+	// Subscription is the app's last word on pushes. It is nil if the keepers have none to make.
+	Subscription *Subscription `json:"subscription,omitempty"`
+	// Pending is true until the keepers have taken or refused it.
+	Pending bool `json:"pending,omitempty"`
+}
+
+// Subscription is a push.Target.
+type Subscription struct {
+	Endpoint  string `json:"endpoint,omitempty"`
+	PublicKey []byte `json:"public_key,omitempty"`
+	Auth      []byte `json:"auth,omitempty"`
 }
 
 // Kept says that all the folder's messages under a mark are kept, from one height up to another.

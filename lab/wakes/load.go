@@ -79,7 +79,7 @@ func (f *Fleet) Attach(ctx context.Context, count int) (*Phones, error) {
 
 func (a *author) attach(ctx context.Context, list *fleet.List, ticket fleet.Ticket) (refusal error) {
 	config := visit.Config{Secret: ticket.Secret, Self: wire.KeyOf(a.key), Sessions: a.Endpoint, Touch: func() {}}
-	attacher := visit.Attach(a.Now(), config, list, ticket)
+	attacher := visit.Attach(a.Now(), config, list, ticket, nil)
 	err := a.Await(ctx, func() bool {
 		list, refusal = attacher.Tick(a.Now())
 		return list != nil || refusal != nil

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
 
@@ -21,14 +22,14 @@ var ErrOtherFleet = errors.New("the channel is kept by another fleet")
 
 // attaching is how a channel gets its fleet: from its app, or from a neighbour.
 type attaching struct {
-	errands []*Errand
+	errands []*errand
 	herald  visit.Herald
 	// listing holds the calls for the list that a neighbour has named.
 	listing []*session.Call
 }
 
-// Errand is one call of AttachFleet or Subscribe.
-type Errand struct {
+// errand hands a ticket or a subscription to the keepers.
+type errand struct {
 	inner *visit.Errand
 	done  func(error)
 }
@@ -59,15 +60,15 @@ func (c *Channel) FleetRefusal() error {
 }
 
 // AttachFleet has a fleet keep the channel. It calls done once two keepers do and that is on disk, or with ErrOtherFleet or
-// a fleet.Refusal. It tries until then, or until the result is given to StopErrand. Done must not call the node.
-func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) *Errand {
+// a fleet.Refusal. It tries until then, or until stop is called. Done must not call the node.
+func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) (stop func()) {
 	if !c.MayServe(pass.List.Fleet) {
 		done(fmt.Errorf("%w: the fleet's key has no role in the channel", policy.ErrForbidden))
-		return nil
+		return func() {}
 	}
 	if own := c.Fleet(); own != nil && own.Fleet != pass.List.Fleet {
 		done(ErrOtherFleet)
-		return nil
+		return func() {}
 	} else if own != nil && own.Supersedes(pass.List) {
 		pass.List = own
 	}
@@ -85,22 +86,19 @@ func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) 
 	}
 	c.node.now = now
 	defer c.node.settle()
-	return c.startErrand(visit.Attach(now, c.visitConfig(), pass.List, ticket), done)
+	return c.startErrand(visit.Attach(now, c.visitConfig(), pass.List, ticket, (*visited)(c).Papers()), done)
 }
 
-func (c *Channel) startErrand(inner *visit.Errand, done func(error)) *Errand {
-	a := &Errand{inner, done}
+func (c *Channel) startErrand(inner *visit.Errand, done func(error)) (stop func()) {
+	a := &errand{inner, done}
 	c.errands = append(c.errands, a)
 	c.touch()
-	return a
+	return func() { c.stopErrand(a) }
 }
 
-// StopErrand ends one, if it is still going on.
-func (c *Channel) StopErrand(a *Errand) {
-	if i := slices.Index(c.errands, a); i >= 0 {
-		a.inner.Cancel()
-		c.errands = slices.Delete(c.errands, i, i+1)
-	}
+func (c *Channel) stopErrand(a *errand) {
+	a.inner.Cancel()
+	c.errands = slices.DeleteFunc(c.errands, func(other *errand) bool { return other == a })
 }
 
 func (c *Channel) visitConfig() visit.Config {
@@ -116,22 +114,22 @@ func (c *Channel) attachingDeadline() mono.Time {
 }
 
 func (c *Channel) tickAttaching() {
-	c.errands = slices.DeleteFunc(c.errands, func(a *Errand) bool {
+	for _, a := range slices.Clone(c.errands) {
 		list, err := a.inner.Tick(c.now())
-		if list != nil {
+		if list == nil && err == nil {
+			continue
+		}
+		if c.stopErrand(a); list != nil {
 			if c.learnFleet(list); c.Fleet().Fleet != list.Fleet {
 				err = ErrOtherFleet
 			}
 		}
 		if err != nil {
 			a.done(err)
-		} else if list != nil {
-			if c.writer.After(forApp(a.done)); c.visitor != nil {
-				c.visitor.Retry(c.now()) // the token may be a roomier one
-			}
+		} else if c.writer.After(forApp(a.done)); c.visitor != nil {
+			c.visitor.Retry(c.now()) // the token may be a roomier one
 		}
-		return list != nil || err != nil
-	})
+	}
 	if c.herald.Deadline() <= c.now() {
 		c.herald.Tick(c.now(), c.queue, c.peers(), c.Fleet(), c.id)
 	}
@@ -156,6 +154,9 @@ func (c *Channel) learnFleet(list *fleet.List) {
 	}
 	if list.Fleet != own.Fleet {
 		c.settings.Fleet.Kept, c.alsoKept = folder.Kept{}, nil
+		if s := c.settings.Fleet.Subscription; s != nil {
+			c.setSubscription(push.Target(*s))
+		}
 	}
 	c.amend(func(s *Settings) { s.Fleet.List = list.Raw })
 	c.useFleet(list)
@@ -225,6 +226,7 @@ func (c *Channel) closeVisiting() {
 	if c.stopListing(); c.visitor != nil {
 		c.visitor.Sleep(c.now())
 	}
+	c.stopOffering()
 	for _, a := range c.errands {
 		a.inner.Cancel()
 		a.done(ErrLeft)

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
@@ -117,6 +118,14 @@ func (v *visited) Summons() visit.Summons {
 }
 
 func (v *visited) StoresRecords() bool { return (*Channel)(v).rejudging() }
+
+func (v *visited) Void(id wire.ID) bool {
+	if v.owned == nil {
+		return false
+	}
+	b := v.Bundle(id)
+	return b != nil && b.Solo() && v.owned.Judge(policy.HeaderOf(&b.Messages[0])).Void
+}
 
 func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.host.RefusesDeposit((*Channel)(v)) }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -19,73 +20,117 @@ import (
 // ErrNoFleet means that a call needs keepers, and the member knows of none.
 var ErrNoFleet = errors.New("the channel has no fleet")
 
-// newestLooked is how many of the last entries are looked at for one to push.
-const newestLooked = 32
-
 // unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer.
 const unsubscribeWait = time.Minute
 
-// pushing is a member's or a keeper's part in a channel's pushes.
-type pushing struct {
-	// unsubscribing, unless nil, ends a leaver's subscription. It is given up at unsubscribeBy.
-	unsubscribing *Errand
+// subscribing brings the subscription in the settings to the keepers, whenever the channel is awake or the app waits for that.
+type subscribing struct {
+	// offered is the last that an errand has had. Withdraw ends that errand, and is nil once it is over.
+	offered  *push.Subscription
+	withdraw func()
+	callers  []*func(error)
+	// unsubscribeBy is when a leaver gives up, or 0.
 	unsubscribeBy mono.Time
-	// subscriptions counts the errands of both kinds, so that an overtaken one changes nothing.
-	subscriptions int
-
-	pusher *push.Pusher // nil without a gateway
-	// filed is the size of the files of its subscriptions.
-	filed int64
 }
 
-// Subscribe has the keepers push the channel's new messages to a target. It ends like AttachFleet.
-func (c *Channel) Subscribe(now mono.Time, target push.Target, done func(error)) *Errand {
-	if c.visitor == nil {
-		done(ErrNoFleet)
-		return nil
-	}
+// Subscribe has the keepers push the channel's new messages to a target. It ends like AttachFleet, or with ErrNoFleet.
+// Unless the keepers have refused, the member goes on trying whenever it is awake. A call that another overtakes ends like that one.
+func (c *Channel) Subscribe(now mono.Time, target push.Target, done func(error)) (stop func()) {
 	c.node.now = now
 	defer c.node.settle()
-	return c.subscribe(target, done)
+	if c.setSubscription(target); c.visitor == nil {
+		c.writer.After(forApp(func(err error) { done(cmp.Or(err, ErrNoFleet)) }))
+	} else {
+		c.callers = append(c.callers, &done)
+	}
+	return func() {
+		c.callers = slices.DeleteFunc(c.callers, func(other *func(error)) bool { return other == &done })
+		c.touch()
+	}
 }
 
 // subscribed reports whether the keepers may have a subscription of this member.
-func (c *Channel) subscribed() bool { return c.visitor != nil && c.settings.Fleet.Subscribed }
+func (c *Channel) subscribed() bool { return c.visitor != nil && c.settings.Fleet.Subscription != nil }
 
-func (c *Channel) setSubscribed(subscribed bool) {
-	if subscribed != c.subscribed() && !c.left {
-		c.amend(func(s *Settings) { s.Fleet.Subscribed = subscribed })
+func (v *visited) Subscribed() bool { return (*Channel)(v).subscribed() }
+
+func (c *Channel) setSubscription(target push.Target) {
+	c.stopOffering()
+	c.amend(func(s *Settings) { s.Fleet.Subscription, s.Fleet.Pending = (*folder.Subscription)(&target), true })
+}
+
+func (c *Channel) stopOffering() {
+	if c.withdraw != nil {
+		c.withdraw()
+	}
+	c.withdraw, c.unsubscribeBy = nil, 0
+}
+
+func (c *Channel) mustOffer() bool {
+	return c.settings.Fleet.Pending && c.subscribed() && (c.Awake() || len(c.callers) > 0)
+}
+
+func (c *Channel) subscribingDeadline() mono.Time {
+	if c.mustOffer() != (c.withdraw != nil) {
+		return c.now()
+	}
+	return mono.Never
+}
+
+func (c *Channel) tickSubscribing() {
+	stored, leaving := &c.settings.Fleet, c.settings.Departing && c.subscribed() && c.Awake()
+	if leaving && (!stored.Pending || stored.Subscription.Endpoint != "") {
+		c.setSubscription(push.Target{})
+	}
+	switch self := c.node.Key(); {
+	case !c.mustOffer():
+		c.stopOffering()
+	case !c.MayServe(self) && (*pushed)(c).Knows(self):
+		c.endSubscribing(fleet.Barred)
+	case c.withdraw == nil:
+		c.offerSubscription()
+	case c.unsubscribeBy != 0 && c.unsubscribeBy <= c.now():
+		c.endSubscribing(ErrLeft)
+	case leaving && (len(c.peers()) > 0 || c.unsubscribeBy != 0):
+		c.unsubscribeBy = cmp.Or(c.unsubscribeBy, c.now().Add(unsubscribeWait))
+		c.planUpkeep(c.unsubscribeBy.Sub(c.now()))
 	}
 }
 
-func (c *Channel) subscribe(target push.Target, done func(error)) *Errand {
-	c.setSubscribed(c.subscribed() || target.Endpoint != "")
-	c.subscriptions++
-	number := c.subscriptions
-	s := push.Subscription{Device: c.node.Key(), Serial: uint64(max(0, c.node.config.Wall().UnixMilli())), Target: target}
-	return c.startErrand(visit.Subscribe(c.now(), c.visitConfig(), c.Fleet(), s.Append(nil)), func(err error) {
-		if err == nil && number == c.subscriptions {
-			c.setSubscribed(target.Endpoint != "")
+func (c *Channel) offerSubscription() {
+	s := &push.Subscription{Device: c.node.Key(), Serial: push.SerialAt(c.node.config.Wall()), Target: push.Target(*c.settings.Fleet.Subscription)}
+	if c.offered != nil {
+		s.Serial = max(s.Serial, c.offered.Serial+1)
+	}
+	c.offered, c.withdraw = s, c.startErrand(visit.Subscribe(c.now(), c.visitConfig(), c.Fleet(), s), func(err error) {
+		if c.offered == s && c.withdraw != nil {
+			c.endSubscribing(err)
 		}
-		done(err)
 	})
 }
 
-// tickUnsubscribing ends the subscription of a member that is leaving.
-func (c *Channel) tickUnsubscribing() {
-	switch {
-	case !c.settings.Departing || !c.subscribed() || !c.Awake():
-		c.StopErrand(c.unsubscribing)
-		c.unsubscribing = nil
-	case c.unsubscribing == nil:
-		// Keepers that refuse this member make it no pushes either.
-		c.unsubscribing, c.unsubscribeBy = c.subscribe(push.Target{}, func(error) { c.setSubscribed(false) }), mono.Never
-	case c.unsubscribeBy <= c.now():
-		c.setSubscribed(false)
-	case len(c.peers()) > 0 || c.unsubscribeBy != mono.Never:
-		c.unsubscribeBy = min(c.unsubscribeBy, c.now().Add(unsubscribeWait))
-		c.planUpkeep(c.unsubscribeBy.Sub(c.now()))
+func (c *Channel) endSubscribing(err error) {
+	if c.stopOffering(); !c.left {
+		c.amend(func(s *Settings) {
+			if s.Fleet.Pending = false; s.Fleet.Subscription.Endpoint == "" && (err == nil || s.Departing) {
+				s.Fleet.Subscription = nil
+			}
+		})
 	}
+	for _, done := range c.callers {
+		(*done)(err)
+	}
+	c.callers = nil
+}
+
+// newestLooked is how many of the last entries are looked at for one to push.
+const newestLooked = 32
+
+// pushing is a keeper's part in a channel's pushes.
+type pushing struct {
+	pusher *push.Pusher // nil without a gateway
+	// filed is the size of the files of its subscriptions.
+	filed int64
 }
 
 // Pushes counts a keeper's pushes by their outcome.
@@ -104,11 +149,9 @@ func (c *Channel) openPushing() {
 	}
 }
 
-func (v *visited) Subscribed() bool { return v.settings.Fleet.Subscribed }
-
-func (v *visited) Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal)) {
+func (v *visited) Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal, uint64)) {
 	if v.pusher == nil {
-		done(fleet.BadEndpoint)
+		done(fleet.BadEndpoint, 0)
 		return
 	}
 	v.pusher.Subscribe(v.node.now, device, subscription, done)

@@ -31,6 +31,7 @@ type visiting struct {
 
 	attaching
 	securing
+	subscribing
 	pushing
 	packing
 	desk   *visit.Desk // on a keeper, once a visitor has come
@@ -101,7 +102,7 @@ func (c *Channel) keeperAddrs() (addrs []netip.AddrPort) {
 }
 
 func (c *Channel) visitingDeadline() mono.Time {
-	due := c.attachingDeadline()
+	due := min(c.attachingDeadline(), c.subscribingDeadline())
 	if c.desk != nil {
 		due = min(due, c.desk.Deadline())
 	}
@@ -137,7 +138,7 @@ func (c *Channel) tickVisiting() {
 	if c.visitor == nil {
 		return
 	}
-	if c.tickUnsubscribing(); c.onVisit {
+	if c.tickSubscribing(); c.onVisit {
 		for _, b := range slices.Collect(c.outbox.Unlogged) {
 			if !c.holds(b.ID) {
 				c.publishSolo(b)

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,13 @@ type ownedWorld struct {
 }
 
 func newOwnedWorld(t *testing.T) ownedWorld {
+	w := newUnattachedWorld(t)
+	w.attach()
+	w.mod.keep("welcome")
+	return w
+}
+
+func newUnattachedWorld(t *testing.T) ownedWorld {
 	w := ownedWorld{world: newWorld(t), ownership: &record.Ownership{Seed: [32]byte{1}}}
 	w.gateway = &gateway{taken: map[string][]wire.ID{}, outcomes: map[string]push.Outcome{}, clock: &w.now}
 	w.world.gateway = w.gateway
@@ -32,10 +40,12 @@ func newOwnedWorld(t *testing.T) ownedWorld {
 	phone := w.newNode()
 	w.ownership.Found(ed25519.NewKeyFromSeed(slices.Repeat([]byte{200}, 32)), phone.key)
 	w.mod = w.enter(phone)
+	return w
+}
+
+func (w ownedWorld) attach() {
 	w.setRole(w.list.Fleet, record.Reader)
 	must(0, w.mod.attach(w.pass(fleet.Admission{Account: "app"})))
-	w.mod.keep("welcome")
-	return w
 }
 
 func (w ownedWorld) enter(phone *node) member {
@@ -150,4 +160,60 @@ func TestAVisitorThatStaysSoonHasAllTheJoins(t *testing.T) {
 		synced, _ := w.mod.RecordsStatus()
 		return synced && w.mod.MayServe(bob.phone.Key())
 	})
+}
+
+func TestTheInviteOfAnOwnerThatAttachedAsleepLeadsToTheKeepers(t *testing.T) {
+	for _, bans := range []int{0, 1500} { // more than one call carries
+		w := newUnattachedWorld(t)
+		w.mod.phone.Sleep(w.now)
+		for i := range bans {
+			ban := func(s policy.Signer) ([]record.Draft, error) {
+				return s.SetRole(wire.Key{1, byte(i), byte(i >> 8)}, record.None, nil)
+			}
+			w.mod.Moderate(w.now, nil, ban, func(err error) { must(0, err) })
+			w.run(2 * step)
+		}
+		w.attach()
+		w.mod.phone.Node = nil
+		for _, k := range w.keepers {
+			k.start()
+		}
+		bob := w.enter(w.newNode())
+		if last := (wire.Key{1, byte(bans - 1), byte((bans - 1) >> 8)}); !bob.Status().Synced || bans > 0 && !must(bob.Policy()).Bars(last) {
+			t.Errorf("with %d bans, the status is %+v", bans, bob.Status())
+		}
+	}
+}
+
+func TestABannedPhonesSubscriptionIsRefusedByTheOneKeeperThatItReaches(t *testing.T) {
+	w := newOwnedWorld(t)
+	spammer := w.sleeper()
+	w.setRole(spammer.phone.Key(), record.None)
+	w.keepers[0].Node, w.keepers[1].Node = nil, nil
+	if err := spammer.subscribe("again"); !errors.Is(err, fleet.Barred) {
+		t.Error(err)
+	}
+}
+
+func TestAPhoneThatKnowsOfItsBanCannotSubscribe(t *testing.T) {
+	w := newOwnedWorld(t)
+	spammer := w.enter(w.newNode())
+	w.setRole(spammer.phone.Key(), record.None)
+	spammer.phone.cutOff = true
+	if err := spammer.subscribe("again"); !errors.Is(err, fleet.Barred) {
+		t.Error(err)
+	}
+}
+
+func TestAMutedWriterLearnsThatItsMessageIsVoidBeforeItIsKept(t *testing.T) {
+	w := newOwnedWorld(t)
+	bob := w.sleeper()
+	w.setRole(bob.phone.Key(), record.Reader)
+	id := bob.send("written asleep")
+	w.run(time.Second)
+	bob.phone.Wake(w.now)
+	w.within(time.Second, "the receipts", func() bool { return bob.Kept(id) })
+	if !bob.Judge(policy.HeaderOf(&bob.Bundle(id).Messages[0])).Void {
+		t.Error("it is kept, and not yet void")
+	}
 }

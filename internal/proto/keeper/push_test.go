@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/push"
 )
 
@@ -266,4 +267,85 @@ func TestAKeeperThatStartsAloneWaitsForASiblingsTable(t *testing.T) {
 	w.restart(0)
 	w.seats[1].Node, w.seats[2].Node = second, third
 	w.expect(id)
+}
+
+func TestASubscriptionThatNoKeeperGotIsMadeAtTheNextWake(t *testing.T) {
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe("old"))
+	w.bob.phone.cutOff = true
+	w.bob.Subscribe(w.now, push.Target{Endpoint: "bob"}, func(error) {})
+	w.run(time.Second)
+	w.bob.phone.start()
+	w.bob.phone.cutOff = false
+	w.run(time.Second)
+	w.bob.phone.Sleep(w.now)
+	w.expect(w.ann.keep("news"))
+}
+
+func TestASubscriptionFromBeforeTheFleetWasKnownIsMade(t *testing.T) {
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe(""))
+	early := w.join(1)
+	if err := early.subscribe("bob"); !errors.Is(err, engine.ErrNoFleet) {
+		t.Fatal(err)
+	}
+	must(0, early.attach(w.pass(fleet.Admission{Account: "app"})))
+	w.run(time.Second)
+	early.phone.Sleep(w.now)
+	w.expect(w.ann.keep("news"))
+}
+
+func TestAKeeperThatMissedAChangeDoesNotPushToTheOldEndpoint(t *testing.T) {
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe("old"))
+	w.run(5 * time.Second)
+	w.hold = func(p packet) bool { return p.to == w.seats[0].addr }
+	must(0, w.bob.subscribe("bob"))
+	id := w.ann.keep("news")
+	w.hold = func(p packet) bool { return p.from == w.bob.phone.addr }
+	if w.expect(id); len(w.taken["old"]) > 0 {
+		t.Errorf("the pushes are %v", w.taken)
+	}
+}
+
+func TestSubscribingWaitsForASlowKeeperThatPushes(t *testing.T) {
+	w := newPushWorld(t)
+	w.pushedWithin(time.Second, w.ann.send("news"))
+	w.run(19800 * time.Millisecond)
+	until := w.now.Add(400 * time.Millisecond)
+	w.hold = func(p packet) bool { return p.from == w.bob.phone.addr && p.to == w.seats[0].addr && w.now < until }
+	must(0, w.bob.subscribe(""))
+	before := w.posts
+	if w.run(time.Minute); w.posts != before {
+		t.Error("a reminder went out after the subscription had ended")
+	}
+}
+
+func TestASubscriptionThatArrivesLateDoesNotReplaceItsSuccessor(t *testing.T) {
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe(""))
+	w.hold = func(p packet) bool { return p.from == w.bob.phone.addr && p.to == w.seats[2].addr }
+	must(0, w.bob.subscribe("old"))
+	late := w.held
+	must(0, w.bob.subscribe("bob"))
+	w.bob.phone.Node = nil
+	w.run(3 * time.Second)
+	w.hold, w.held = nil, late
+	w.run(5 * time.Second)
+	w.expect(w.ann.keep("news"))
+}
+
+func TestTheLaterSubscriptionHoldsWhateverThePhonesClockSays(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, skews := range [][2]time.Duration{{30 * time.Second, -30 * time.Second}, {time.Hour, 0}, {year, -year}, {-year, year}} {
+		w := newPushWorld(t)
+		for i, endpoint := range []string{"old", "bob"} {
+			w.bob.phone.skew = skews[i]
+			w.bob.phone.start()
+			w.bob.Channel = w.bob.phone.Channel(secret(1).Channel())
+			must(0, w.bob.subscribe(endpoint))
+		}
+		w.bob.phone.Sleep(w.now)
+		w.expect(w.ann.keep("news"))
+	}
 }

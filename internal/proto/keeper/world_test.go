@@ -32,6 +32,9 @@ type world struct {
 	keepers []*node
 	flying  []packet
 	gateway push.Gateway
+	// Packets wait in held for as long as hold says so.
+	hold func(packet) bool
+	held []packet
 }
 
 type packet struct {
@@ -48,6 +51,7 @@ type node struct {
 	keeper       *keeper.Keeper
 	boots        byte
 	cutOff       bool
+	skew         time.Duration
 }
 
 func must[T any](value T, err error) T {
@@ -90,12 +94,14 @@ func (n *node) listed() fleet.Keeper { return fleet.Keeper{Key: wire.KeyOf(n.key
 
 func (w *world) wall() time.Time { return time.Unix(2e9, int64(w.now)) }
 
+func (n *node) wall() time.Time { return n.w.wall().Add(n.skew) }
+
 func (n *node) start() {
 	w := n.w
 	n.boots++
 	keeps := slices.Contains(w.keepers, n)
 	n.Node = must(engine.Open(w.now, engine.Config{
-		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: w.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
+		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: n.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
 	}))
 	if keeps {
 		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list}))
@@ -117,10 +123,12 @@ func (n *node) Event(engine.Event) {}
 
 func (w *world) run(d time.Duration) {
 	for range d / step {
-		flying := w.flying
-		w.now, w.flying = w.now.Add(step), nil
+		flying := slices.Concat(w.held, w.flying)
+		w.now, w.flying, w.held = w.now.Add(step), nil, nil
 		for _, p := range flying {
-			if to := w.nodes[p.to.Addr().As4()[3]-1]; to.Node != nil && !to.cutOff {
+			if w.hold != nil && w.hold(p) {
+				w.held = append(w.held, p)
+			} else if to := w.nodes[p.to.Addr().As4()[3]-1]; to.Node != nil && !to.cutOff {
 				to.Receive(w.now, p.from, p.data)
 			}
 		}

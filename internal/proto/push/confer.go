@@ -184,15 +184,18 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 			p.laggingSince = mono.Never
 		}
 		if theirs := r.Uint64(); theirs != digest {
-			p.askRows(now, seat, 0)
+			// Any two keepers have all subscriptions between them. So the news counts as kept only once this one has the sibling's.
+			held := s.stage
+			s.stage = lacking
+			p.askRows(now, seat, 0, held)
 		} else {
 			p.informed, s.copied, s.alike = true, true, theirs == p.table.digest()
 		}
 	})
 }
 
-// askRows copies the parts of a sibling's table that differ, from one of its rows on.
-func (p *Pusher) askRows(now mono.Time, seat int, from uint64) {
+// askRows copies the parts of a sibling's table that differ, from one of its rows on, and then notes its stage.
+func (p *Pusher) askRows(now mono.Time, seat int, from uint64, then stage) {
 	p.table.expire(p.channel.Wall())
 	question := binary.AppendUvarint([]byte{askRows}, from)
 	for _, sum := range p.table.digests() {
@@ -207,9 +210,9 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64) {
 			}
 		}
 		if p.save(); next > from {
-			p.askRows(now, seat, next)
+			p.askRows(now, seat, next, then)
 		} else {
-			p.informed, p.siblings[seat].copied = true, true
+			p.informed, p.siblings[seat].copied, p.siblings[seat].stage = true, true, then
 		}
 	})
 }

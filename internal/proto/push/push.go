@@ -158,34 +158,32 @@ func (p *Pusher) Tick(now mono.Time) {
 	p.tickSweep(now)
 }
 
-// Subscribe takes a device's subscription, and calls done once that is on disk.
-func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(fleet.Refusal)) {
+// Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
+// Only the device may try again with that: it alone can tell a request that came late from one that a wrong clock has dated.
+func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
 	r := wire.NewReader(encoded)
 	s, held, wall := readSubscription(&r), p.table.byDevice[device], p.channel.Wall()
+	least := SerialAt(wall.Add(-maxSkew))
+	if held != nil && !slices.Equal(held.Append(nil), s.Append(nil)) {
+		least = max(least, held.Serial+1)
+	}
 	switch {
 	case r.Err() != nil || s.Device != device:
-		done(fleet.NotUnderstood)
-		return
+		done(fleet.NotUnderstood, 0)
 	case s.Endpoint != "" && !p.sender.gateway.Accepts(s.Target):
-		done(fleet.BadEndpoint)
-		return
+		done(fleet.BadEndpoint, 0)
 	case held == nil && len(p.table.rows) >= maxSubscribers:
-		done(fleet.Full)
-		return
+		done(fleet.Full, 0)
+	case s.Serial < least || s.Serial > max(least, SerialAt(wall.Add(Life))):
+		done(0, max(least, SerialAt(wall)))
+	default:
+		p.take(now, s, 0)
+		p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(refusal, 0) })
+		p.save()
 	}
-	// The device's word holds, whatever its clock says or has said.
-	if made := time.UnixMilli(int64(min(s.Serial, 1<<60))); made.Sub(wall).Abs() > maxSkew {
-		s.Serial = uint64(max(0, wall.UnixMilli()))
-	}
-	if held != nil && !slices.Equal(held.Append(nil), s.Append(nil)) {
-		s.Serial = max(s.Serial, held.Serial+1)
-	}
-	p.take(now, s, 0)
-	p.waiting = append(p.waiting, done)
-	p.save()
 }
 
-// maxSkew is by how much a subscription's date may be wrong.
+// maxSkew is by how much a subscription's date may lag behind a keeper's clock.
 const maxSkew = time.Minute
 
 // take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.

@@ -42,6 +42,9 @@ type Subscription struct {
 	Target
 }
 
+// SerialAt returns that of a subscription which is made at some time.
+func SerialAt(wall time.Time) uint64 { return uint64(max(1, wall.UnixMilli())) }
+
 // Append appends the encoding.
 func (s Subscription) Append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, s.Device[:]...), s.Serial)

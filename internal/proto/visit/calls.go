@@ -228,6 +228,8 @@ type receipt struct {
 	// had is true if the message is or was on the keeper's disk. So then is all that it follows, down to wholeFrom.
 	had       bool
 	wholeFrom uint64
+	// records is the digest of the keeper's if they make the message void, and otherwise 0.
+	records uint64
 	// Otherwise top is the height of the keeper's log, and lacks holds what the message may wait for there.
 	top   uint64
 	lacks []wire.ID
@@ -235,14 +237,21 @@ type receipt struct {
 
 func (c receipt) append(b []byte) []byte {
 	if c.had {
-		return binary.AppendUvarint(append(b, 1), c.wholeFrom)
+		if b = binary.AppendUvarint(append(b, 1), c.wholeFrom); c.records != 0 {
+			b = binary.BigEndian.AppendUint64(b, c.records)
+		}
+		return b
 	}
 	return wire.AppendIDs(binary.AppendUvarint(append(b, 0), c.top), c.lacks)
 }
 
 func readReceipt(r *wire.Reader) receipt {
 	if r.Byte() == 1 {
-		return receipt{had: true, wholeFrom: r.Uvarint()}
+		c := receipt{had: true, wholeFrom: r.Uvarint()}
+		if r.Len() > 0 {
+			c.records = r.Uint64()
+		}
+		return c
 	}
 	return receipt{top: min(r.Uvarint(), wire.MaxHeight), lacks: r.IDs(nil, maxNamed)}
 }

@@ -29,6 +29,8 @@ type deposit struct {
 	messages  []*wire.Bundle
 	spreading bool
 	shares    [fleet.Seats]share
+	// A receipt for a void message counts once the member has the records, so that it never takes the message for one that stands.
+	records records
 }
 
 // share is one keeper's part in a deposit.
@@ -51,7 +53,14 @@ func (v *Visitor) stopDepositing() {
 
 func (v *Visitor) tickDeposit(now mono.Time) {
 	if d := v.deposit; d != nil {
-		if a, b, ok := d.agreed(func(seat int) bool { return d.shares[seat].had }); ok {
+		counts := func(seat int) bool {
+			if d.shares[seat].records != 0 && v.member.StoresRecords() {
+				v.tickBy(now.Add(storingPause))
+				return false
+			}
+			return d.shares[seat].had && d.records[seat] == 0
+		}
+		if a, b, ok := d.agreed(counts); ok {
 			v.stopDepositing()
 			v.member.Kept(d.last(), max(d.shares[a].wholeFrom, d.shares[b].wholeFrom))
 		}
@@ -108,7 +117,9 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 		if share.receipt, share.long = readReceipt(rest), false; rest.Err() != nil {
 			share.receipt = receipt{}
 		}
-		voter.answered(now, s)
+		if voter.answered(now, s); share.records != before.records {
+			d.records[seat], v.inVain = share.records, 0
+		}
 		if len(share.lacks) > 0 && (!slices.Equal(share.lacks, before.lacks) || p.full() && share.top > before.top) { // it has got further
 			voter.againAt, voter.pause = now, 0
 		}

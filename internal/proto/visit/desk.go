@@ -36,8 +36,8 @@ type Shelf interface {
 	// Standing returns the view under which the log stands at this moment, or why a key is served nothing.
 	Standing(visitor wire.Key) (fleet.View, fleet.Refusal)
 	Summons() Summons
-	// StoresRecords reports whether some that change a verdict have yet to reach the disk.
-	StoresRecords() bool
+	// Void reports whether a message that it has is.
+	Void(id wire.ID) bool
 	// TakeDeposit is Take. It may hand the messages on to be packed instead: to a carrier, only if the visitor is patient.
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	// RefusesDeposit returns why the channel takes no more, or 0.
@@ -49,7 +49,7 @@ type Shelf interface {
 	Syncing(id wire.ID) bool
 	WholeFrom() uint64
 	// These four go to the channel's push.Pusher. Confer returns nil for a key that is no sibling's.
-	Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal))
+	Subscribe(device wire.Key, subscription []byte, done func(refusal fleet.Refusal, serial uint64))
 	Looks(device wire.Key)
 	Watches(device wire.Key, present func() bool)
 	Confer(from wire.Key, question []byte) []byte
@@ -98,18 +98,18 @@ func Serve(now mono.Time, keeper Keeper, request session.Request) {
 		request.Answer(keeper.List().Raw)
 		return
 	}
-	refusal := fleet.BadToken
-	if k != kindTicket {
-		var d *Desk
-		if d, refusal = keeper.Desk(channel); refusal == 0 {
-			if refusal = d.serve(now, k, shown, request, &r); refusal == 0 {
-				return
-			}
-		}
-	} else if ticket, err := fleet.ParseTicket(r.Bytes(r.Len())); err == nil {
-		refusal = keeper.Admit(ticket)
+	if k == kindTicket {
+		fields, refusal := admit(now, keeper, &r)
+		request.Answer(append(standing{refusal: refusal, list: keeper.List().Number}.append(nil), fields...))
+		return
 	}
-	request.Answer(standing{refusal: refusal, list: keeper.List().Number}.append(nil))
+	d, refusal := keeper.Desk(channel)
+	if refusal == 0 {
+		refusal = d.serve(now, k, shown, request, &r)
+	}
+	if refusal != 0 {
+		request.Answer(standing{refusal: refusal, list: keeper.List().Number}.append(nil))
+	}
 }
 
 func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request, r *wire.Reader) fleet.Refusal {
@@ -134,8 +134,8 @@ func (d *Desk) serve(now mono.Time, k kind, shown proof, request session.Request
 	case kindDeposit:
 		return d.deposit(request, r)
 	case kindSubscribe:
-		d.shelf.Subscribe(request.From(), r.Bytes(r.Len()), func(refusal fleet.Refusal) {
-			request.Answer(standing{refusal: refusal, list: d.keeper.List().Number}.append(nil))
+		d.shelf.Subscribe(request.From(), r.Bytes(r.Len()), func(refusal fleet.Refusal, serial uint64) {
+			request.Answer(binary.AppendUvarint(standing{refusal: refusal, list: d.keeper.List().Number}.append(nil), serial))
 		})
 	case kindConfer:
 		d.answer(request, d.shelf.Confer(request.From(), r.Bytes(r.Len())))
@@ -275,6 +275,8 @@ func (d *Desk) settle(now mono.Time, w waiter, must bool) bool {
 		w.until = w.until.Add(longestPatience)
 	}
 	switch {
+	case c.had && d.shelf.Void(w.id):
+		c.records = d.shelf.Papers().Digest()
 	case c.had:
 	case now < w.until && !must:
 		d.due = min(d.due, w.until)

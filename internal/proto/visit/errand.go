@@ -11,26 +11,36 @@ import (
 type Errand struct {
 	guest
 	poll
-	kind     kind
-	fields   []byte
+	parcel   parcel
 	accepted [fleet.Seats]bool
 	listing  *session.Call
 }
 
-func newErrand(now mono.Time, config Config, list *fleet.List, k kind, fields []byte) *Errand {
-	e := &Errand{guest: newGuest(config, list), kind: k, fields: fields}
+// parcel is what an errand hands over.
+type parcel interface {
+	request(seat int) (kind, []byte)
+	// read takes an answer that has no refusal.
+	read(seat int, answer *wire.Reader) progress
+	// outcome may overrule that of the keepers' answers so far.
+	outcome(now mono.Time, e *Errand, accepted bool, refusal fleet.Refusal) (bool, fleet.Refusal)
+}
+
+// progress is what one answer means for an errand.
+type progress uint8
+
+const (
+	handedOver progress = iota
+	// The keeper is asked again: at once if it wants more, and after a pause while it is storing.
+	wantsMore
+	storing
+	// changed means that the parcel has, so that all three are asked again.
+	changed
+)
+
+func newErrand(now mono.Time, config Config, list *fleet.List, p parcel) *Errand {
+	e := &Errand{guest: newGuest(config, list), poll: poll{since: now}, parcel: p}
 	e.tickBy(now)
 	return e
-}
-
-// Attach returns the errand for the channel's ticket.
-func Attach(now mono.Time, config Config, list *fleet.List, ticket fleet.Ticket) *Errand {
-	return newErrand(now, config, list, kindTicket, ticket.Append(nil))
-}
-
-// Subscribe returns the errand for an encoded push.Subscription.
-func Subscribe(now mono.Time, config Config, list *fleet.List, subscription []byte) *Errand {
-	return newErrand(now, config, list, kindSubscribe, subscription)
 }
 
 // Cancel ends its calls.
@@ -50,21 +60,32 @@ func (e *Errand) Tick(now mono.Time) (*fleet.List, error) {
 			e.offer(now, seat)
 		}
 	}
-	if count >= fleet.Quorum {
+	switch accepted, refusal := e.parcel.outcome(now, e, count >= fleet.Quorum, e.refusal()); {
+	case accepted:
 		e.Cancel()
 		return e.list, nil
-	}
-	if r := e.refusal(); r != 0 && r != fleet.NoTicket { // siblings hand tickets on
+	case refusal != 0 && refusal != fleet.NoTicket: // siblings hand tickets on
 		e.Cancel()
-		return nil, r
+		return nil, refusal
 	}
 	return nil, nil
 }
 
 func (e *Errand) offer(now mono.Time, seat int) {
-	e.voters[seat].call = e.call(now, seat, e.kind, e.fields, func(now mono.Time, s standing, _ *wire.Reader) {
-		e.voters[seat].answered(now, s)
-		if e.accepted[seat] = s.refusal == 0; s.list <= e.list.Number || e.listing != nil && !e.Sessions.Failing(e.listing.To) {
+	k, fields := e.parcel.request(seat)
+	e.voters[seat].call = e.call(now, seat, k, fields, func(now mono.Time, s standing, rest *wire.Reader) {
+		if e.voters[seat].answered(now, s); s.refusal == 0 {
+			switch e.parcel.read(seat, rest) {
+			case handedOver:
+				e.accepted[seat] = true
+			case wantsMore:
+				e.voters[seat] = voter{}
+			case storing:
+			case changed:
+				e.restart(now, e.list)
+			}
+		}
+		if s.list <= e.list.Number || e.listing != nil && !e.Sessions.Failing(e.listing.To) {
 			return
 		}
 		e.Sessions.Cancel(e.listing)
@@ -82,10 +103,14 @@ func (e *Errand) List() *fleet.List { return e.list }
 // Follow starts over with a list, if that is a later one of the fleet.
 func (e *Errand) Follow(now mono.Time, list *fleet.List) {
 	if list.Supersedes(e.list) {
-		e.Cancel()
-		*e = *newErrand(now, e.Config, list, e.kind, e.fields)
-		e.Touch()
+		e.restart(now, list)
 	}
+}
+
+func (e *Errand) restart(now mono.Time, list *fleet.List) {
+	e.Cancel()
+	*e = *newErrand(now, e.Config, list, e.parcel)
+	e.Touch()
 }
 
 // FetchList asks a keeper for its list. Done gets nil if that is not signed by the fleet which it names.

@@ -46,6 +46,9 @@ func (v *Visitor) allRecords() []*records {
 	for _, r := range v.rounds {
 		all = append(all, &r.records)
 	}
+	if v.deposit != nil {
+		all = append(all, &v.deposit.records)
+	}
 	return all
 }
 
@@ -100,12 +103,12 @@ func (v *Visitor) tickRecords(now mono.Time) {
 		gift = papers.Answer(v.counter)
 	}
 	v.question = v.ask(now, seat, kindRecords, append(appendSized([]byte{flag(named != 0)}, gift), question...), func(now mono.Time, _ standing, rest *wire.Reader) {
-		storing, took, counter := rest.Byte() == 1, rest.Byte() == 1, rest.Sized()
+		unsaved, took, counter := rest.Byte() == 1, rest.Byte() == 1, rest.Sized()
 		brought, whole, theirs := papers.TakeAnswer(now, rest.Bytes(rest.Len()))
 		v.question, v.own, v.counter, v.counterSeat = nil, papers.Digest(), nil, seat
 		switch v.inVain++; {
 		case !whole || named == 0:
-		case storing:
+		case unsaved:
 			v.inVain, v.askAt = 0, now.Add(storingPause)
 		case theirs != v.own && (gift == nil || took):
 			v.inVain, v.counter = 0, counter

@@ -221,7 +221,7 @@ func TestAttachingTakesTwoKeepers(t *testing.T) {
 		for _, k := range w.keepers[:refusing] {
 			k.full = fleet.BadToken
 		}
-		a := Attach(w.now, w.phone().visitor.Config, w.list, fleet.Ticket{Secret: secret})
+		a := Attach(w.now, w.phone().visitor.Config, w.list, fleet.Ticket{Secret: secret}, nil)
 		list, err := a.Tick(w.now)
 		if w.run(3*trip, nil); list == nil {
 			list, err = a.Tick(w.now)

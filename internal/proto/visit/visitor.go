@@ -34,6 +34,8 @@ type Log interface {
 	Gaps() []wire.ID
 	// Papers returns nil in an open channel.
 	Papers() Papers
+	// StoresRecords reports whether some that change a verdict have yet to reach the disk.
+	StoresRecords() bool
 	// Take verifies bundles that have come from a key, delivers or parks them, and then calls done.
 	Take(from wire.Key, raws [][]byte, done func(now mono.Time))
 }
