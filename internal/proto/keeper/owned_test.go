@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -215,5 +216,24 @@ func TestAMutedWriterLearnsThatItsMessageIsVoidBeforeItIsKept(t *testing.T) {
 	w.within(time.Second, "the receipts", func() bool { return bob.Kept(id) })
 	if !bob.Judge(policy.HeaderOf(&bob.Bundle(id).Messages[0])).Void {
 		t.Error("it is kept, and not yet void")
+	}
+}
+
+func TestAVisitorGivesTheKeepersAMessageOfOneWhoseJoinTheyMissed(t *testing.T) {
+	w := newOwnedWorld(t)
+	bob := w.sleeper()
+	for _, k := range w.keepers {
+		k.Node = nil
+	}
+	phone := w.newNode()
+	cat := member{phone: phone}
+	phone.start()
+	settings := engine.Settings{Secret: w.ownership.Secret(), Owned: w.ownership, Members: []netip.AddrPort{w.mod.phone.addr}}
+	phone.Join(w.now, settings, func(c *engine.Channel, err error) { cat.Channel = must(c, err) })
+	w.run(15 * time.Second)
+	id := w.passOn(cat, w.mod, 1)
+	w.mod.glance()
+	if bob.glance(); !bob.Had(id) {
+		t.Error("Bob lacks the message")
 	}
 }

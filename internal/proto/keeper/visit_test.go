@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -87,5 +88,62 @@ func TestASearchReachesAHolderThatIsOnAVisit(t *testing.T) {
 	})
 	if missed {
 		t.Error("it was declared missing while its holder was awake on a visit")
+	}
+}
+
+// glance is a wake that lasts only for a Sync.
+func (m member) glance() {
+	w := m.phone.w
+	w.t.Helper()
+	m.phone.Wake(w.now)
+	ticket := m.Sync(w.now)
+	w.within(5*time.Second, "the Sync", func() bool { return m.SyncedByKeepers(ticket) })
+	m.phone.Sleep(w.now)
+}
+
+// passOn has a message reach the holder and no keeper, and its author go for good.
+func (w *world) passOn(author, holder member, count int) (last wire.ID) {
+	holder.phone.Wake(w.now)
+	w.run(time.Minute)
+	for _, k := range w.keepers {
+		k.Node = nil
+	}
+	for range count {
+		last = author.send("the meeting is off")
+		w.within(5*time.Second, "the message", func() bool { return holder.Had(last) })
+	}
+	author.phone.Node = nil
+	holder.phone.Sleep(w.now)
+	for _, k := range w.keepers {
+		k.start()
+	}
+	w.run(5 * time.Second)
+	return last
+}
+
+func TestAVisitorGivesTheKeepersWhatAnotherHasWritten(t *testing.T) {
+	for _, count := range []int{1, 40} {
+		w := newWorld(t)
+		ann, bob := w.attached(1), w.attached(1)
+		ann.keep("welcome")
+		id := w.passOn(ann, bob, count)
+		if bob.glance(); w.holders(1, id) < 2 {
+			t.Errorf("%d keepers have the last of %d", w.holders(1, id), count)
+		}
+	}
+}
+
+func TestASyncWaitsUntilTheMembersOwnMessagesAreKept(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	w.run(15 * time.Second)
+	ann.phone.Sleep(w.now)
+	var last wire.ID
+	for range 10 {
+		last = ann.send(strings.Repeat("x", 20_000))
+	}
+	w.run(time.Second)
+	if ann.glance(); !ann.Kept(last) {
+		t.Error("the Sync has ended first")
 	}
 }

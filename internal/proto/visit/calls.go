@@ -242,7 +242,7 @@ func (c receipt) append(b []byte) []byte {
 		}
 		return b
 	}
-	return wire.AppendIDs(binary.AppendUvarint(append(b, 0), c.top), c.lacks)
+	return binary.AppendUvarint(wire.AppendIDs(binary.AppendUvarint(append(b, 0), c.top), c.lacks), c.wholeFrom)
 }
 
 func readReceipt(r *wire.Reader) receipt {
@@ -253,5 +253,5 @@ func readReceipt(r *wire.Reader) receipt {
 		}
 		return c
 	}
-	return receipt{top: min(r.Uvarint(), wire.MaxHeight), lacks: r.IDs(nil, maxNamed)}
+	return receipt{top: min(r.Uvarint(), wire.MaxHeight), lacks: r.IDs(nil, maxNamed), wholeFrom: r.Uvarint()}
 }

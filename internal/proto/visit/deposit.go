@@ -28,7 +28,9 @@ type deposit struct {
 	// messages ends with the one that is asked about.
 	messages  []*wire.Bundle
 	spreading bool
-	shares    [fleet.Seats]share
+	// surplus is true for a head that the member has not asked to be kept.
+	surplus bool
+	shares  [fleet.Seats]share
 	// A receipt for a void message counts once the member has the records, so that it never takes the message for one that stands.
 	records records
 }
@@ -54,6 +56,9 @@ func (v *Visitor) stopDepositing() {
 func (v *Visitor) tickDeposit(now mono.Time) {
 	if d := v.deposit; d != nil {
 		counts := func(seat int) bool {
+			if d.surplus { // a keeper takes nothing from before its log begins
+				return d.shares[seat].had || d.last().ID.Height < d.shares[seat].wholeFrom
+			}
 			if d.shares[seat].records != 0 && v.member.StoresRecords() {
 				v.tickBy(now.Add(storingPause))
 				return false
@@ -61,20 +66,28 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 			return d.shares[seat].had && d.records[seat] == 0
 		}
 		if a, b, ok := d.agreed(counts); ok {
-			v.stopDepositing()
-			v.member.Kept(d.last(), max(d.shares[a].wholeFrom, d.shares[b].wholeFrom))
+			if v.stopDepositing(); slices.Contains(v.surplus, d.last().ID) {
+				v.deposited = append(v.deposited, d.last().ID)
+			}
+			if !d.surplus {
+				v.member.Kept(d.last(), max(d.shares[a].wholeFrom, d.shares[b].wholeFrom))
+			}
 		}
 	}
-	// One that is stuck makes way if other messages now come first.
-	if d := v.deposit; d == nil || d.stuck {
+	// One that is stuck, or is surplus, makes way if other messages now come first.
+	if d := v.deposit; d == nil || d.stuck || d.surplus {
 		messages, spreading := v.member.Unkept(pageBytes)
+		surplus := len(messages) == 0
+		if surplus {
+			messages = v.nextSurplus()
+		}
 		if len(messages) == 0 {
 			v.stopDepositing()
 			return
 		}
-		if d == nil || messages[0].ID != d.messages[0].ID {
+		if d == nil || messages[0].ID != d.messages[0].ID || surplus != d.surplus {
 			v.stopDepositing()
-			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading}
+			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading, surplus: surplus}
 		}
 	}
 	d := v.deposit
@@ -123,6 +136,8 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 		if len(share.lacks) > 0 && (!slices.Equal(share.lacks, before.lacks) || p.full() && share.top > before.top) { // it has got further
 			voter.againAt, voter.pause = now, 0
 		}
+		// What is parked and waits for no bundle waits for its author's pass, which a keeper asks its neighbours for.
+		v.summoned = v.summoned || d.surplus && s.refusal == 0 && !share.had && len(share.lacks) == 0
 	})
 	voter.call.Urgent = true
 }

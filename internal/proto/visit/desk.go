@@ -42,8 +42,6 @@ type Shelf interface {
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	// RefusesDeposit returns why the channel takes no more, or 0.
 	RefusesDeposit() fleet.Refusal
-	// Heads returns those of the log on disk, in ascending order.
-	Heads() []wire.ID
 	// Had reports whether id is or was in the log on disk, and Syncing whether it soon will be.
 	Had(id wire.ID) bool
 	Syncing(id wire.ID) bool
@@ -202,10 +200,7 @@ func (d *Desk) differs(seen []wire.ID, summons uint64) bool {
 func (d *Desk) news(seen []wire.ID, heard uint64, busy bool) []byte {
 	var p page
 	heads, top := d.shelf.Heads(), topOf(seen)
-	queue := slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool {
-		_, found := slices.BinarySearchFunc(seen, id, wire.ID.Compare)
-		return found
-	})
+	queue := slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return among(seen, id) })
 	for i := 0; i < len(queue) && p.bytes < newsBytes && !busy; i++ {
 		if b := d.shelf.Bundle(queue[i]); p.add(b) {
 			queue = append(queue, slices.DeleteFunc(slices.Clone(b.Parents), func(id wire.ID) bool { return id.Height <= top })...)

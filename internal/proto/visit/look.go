@@ -23,9 +23,9 @@ const (
 type Round uint64
 
 type looking struct {
-	// rounds holds the looks under way, oldest first. All up to ended have ended, and those up to begun have begun.
-	rounds       []*round
-	begun, ended Round
+	// rounds holds the looks under way, oldest first. All up to begun have begun.
+	rounds []*round
+	begun  Round
 	// If wanted is true, another begins at wantedAt. Pressing makes it urgent.
 	wanted, pressing bool
 	wantedAt         mono.Time
@@ -36,7 +36,7 @@ type looking struct {
 
 type round struct {
 	poll
-	number Round
+	debt debtor
 	// urgent is true if a call of Sync, or a wake, has asked for it.
 	urgent bool
 	// heads holds those of each keeper, up to the highest that the log on disk lacks.
@@ -64,9 +64,6 @@ func (v *Visitor) want(at mono.Time) {
 	v.Changed(at)
 }
 
-// Ended reports whether the log on disk has all that was kept before that look began.
-func (v *Visitor) Ended(r Round) bool { return r != 0 && r <= v.ended }
-
 // Current reports whether a look has ended since the member last lost touch, and a keeper tells it of what is new.
 func (v *Visitor) Current() bool { return v.current }
 
@@ -90,7 +87,7 @@ func (v *Visitor) tickLooks(now mono.Time) {
 		v.tickBy(v.wantedAt)
 	default:
 		v.wanted, v.begun, v.inVain = false, v.begun+1, 0
-		v.rounds = append(v.rounds, &round{poll: poll{since: now}, number: v.begun, urgent: v.pressing})
+		v.rounds = append(v.rounds, &round{poll: poll{since: now}, debt: v.newDebtor(v.begun), urgent: v.pressing})
 		v.pressing = false
 	}
 	for _, r := range v.rounds {
@@ -125,7 +122,8 @@ func (v *Visitor) endLooks(now mono.Time) {
 		for _, over := range v.rounds[:i+1] {
 			over.cancel(v.Sessions)
 		}
-		if v.rounds, v.ended = v.rounds[i+1:], r.number; !v.current && r.number > v.outdated {
+		v.beginGiving(now, r.debt)
+		if v.rounds = v.rounds[i+1:]; !v.current && r.debt.number > v.outdated {
 			v.current = true
 			v.startWatching(now, [...]int{a, b}[v.Self[0]%2])
 		}
@@ -141,6 +139,7 @@ func (v *Visitor) askHeads(now mono.Time, r *round, seat int) {
 		}
 		if r.voters[seat].answered(now, s); s.refusal == 0 {
 			r.heads[seat] = slices.Clone(heads)
+			r.debt.heads = slices.DeleteFunc(r.debt.heads, func(id wire.ID) bool { return among(heads, id) })
 			v.heard(seat, heads)
 			summons := readSummons(rest)
 			r.records[seat] = summons.Records

@@ -29,6 +29,8 @@ type Log interface {
 	// List appends the lowest IDs of delivered bundles from an ID up to a height, as far as into has room.
 	List(from wire.ID, below uint64, into []wire.ID) []wire.ID
 	Top() uint64
+	// Heads returns those of the log on disk, in ascending order.
+	Heads() []wire.ID
 	// Holds reports whether id is delivered or parked, and Gaps returns what parked bundles wait for, in ascending order.
 	Holds(id wire.ID) bool
 	Gaps() []wire.ID
@@ -139,6 +141,7 @@ type Visitor struct {
 	pulling
 	watching
 	depositing
+	giving
 	helping
 	recording
 }
@@ -181,6 +184,8 @@ func (v *Visitor) hangUp(now mono.Time) {
 	v.stopPulling()
 	v.stopWatching()
 	v.stopDepositing()
+	v.surplus = nil
+	v.tickGiving(now)
 	v.stopHelping()
 	v.stopRecording()
 }
@@ -198,6 +203,7 @@ func (v *Visitor) Tick(now mono.Time) {
 		v.tickRecords(now)
 		v.tickLooks(now)
 		v.tickDeposit(now)
+		v.tickGiving(now)
 		v.tickPull(now)
 		v.tickWatch(now)
 		v.tickHelp(now)
@@ -249,7 +255,7 @@ func (v *Visitor) Retry(now mono.Time) {
 
 // Refusal returns why the keepers refuse a look or a deposit, or 0.
 func (v *Visitor) Refusal() fleet.Refusal {
-	if v.deposit != nil && v.deposit.refusal() != 0 {
+	if v.deposit != nil && !v.deposit.surplus && v.deposit.refusal() != 0 {
 		return v.deposit.refusal()
 	}
 	if len(v.rounds) > 0 {

@@ -1,0 +1,80 @@
+package visit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A phone may never be awake for longer than a Sync takes, and may be the last to hold a message. So once it has all that
+// the keepers named, it deposits the heads that they did not name, whoever wrote them. A look counts as ended only when
+// those and the member's own earlier messages are with two keepers, or that has got stuck or has taken longestGift.
+
+const longestGift = 10 * time.Second
+
+type giving struct {
+	// surplus holds the heads that are yet to be deposited, and deposited those that need not be again.
+	surplus, deposited []wire.ID
+	// debtors holds the looks that have brought all, oldest first. All up to ended have given all too.
+	debtors []debtor
+	ended   Round
+}
+
+type debtor struct {
+	number Round
+	// heads holds the member's from when the look began that no keeper has named. Written is the height of its last unkept message then.
+	heads   []wire.ID
+	written uint64
+	until   mono.Time
+}
+
+func (v *Visitor) newDebtor(number Round) debtor {
+	d := debtor{number: number, heads: slices.Clone(v.member.Heads())}
+	if messages, _ := v.member.Unkept(math.MaxInt); len(messages) > 0 {
+		d.written = messages[len(messages)-1].ID.Height
+	}
+	return d
+}
+
+func among(sorted []wire.ID, id wire.ID) bool {
+	_, found := slices.BinarySearchFunc(sorted, id, wire.ID.Compare)
+	return found
+}
+
+// beginGiving leaves out what is a head no more: a keeper has what follows it, or a later look finds that.
+func (v *Visitor) beginGiving(now mono.Time, d debtor) {
+	heads := v.member.Heads()
+	v.deposited = slices.DeleteFunc(v.deposited, func(id wire.ID) bool { return !among(heads, id) })
+	v.surplus = slices.DeleteFunc(d.heads, func(id wire.ID) bool { return !among(heads, id) || slices.Contains(v.deposited, id) })
+	d.heads, d.until = nil, now.Add(longestGift)
+	v.debtors = append(v.debtors, d)
+}
+
+// nextSurplus returns one head to deposit, or none.
+func (v *Visitor) nextSurplus() []*wire.Bundle {
+	for ; len(v.surplus) > 0; v.surplus = v.surplus[1:] {
+		if id := v.surplus[0]; slices.Contains(v.deposited, id) {
+			continue
+		} else if b := v.member.Bundle(id); b != nil {
+			return []*wire.Bundle{b}
+		}
+	}
+	return nil
+}
+
+func (v *Visitor) tickGiving(now mono.Time) {
+	for ; len(v.debtors) > 0; v.debtors = v.debtors[1:] {
+		first, d := v.debtors[0], v.deposit
+		if d != nil && !d.stuck && now < first.until && (len(v.surplus) > 0 || d.messages[0].ID.Height <= first.written) {
+			v.tickBy(first.until)
+			return
+		}
+		v.ended = first.number
+	}
+}
+
+// Ended reports whether the log on disk has all that was kept before that look began, and the member has given what it could.
+func (v *Visitor) Ended(r Round) bool { return r != 0 && r <= v.ended }
