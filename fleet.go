@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -70,6 +71,27 @@ func (c *Channel) AttachFleet(ctx context.Context, pass string) error {
 	return c.runErrand(ctx, func(now mono.Time, done func(error)) func() { return c.inner.AttachFleet(now, parsed, done) })
 }
 
+// awaitFleet gives a newcomer the time to hear of the channel's keepers. It fails if there are none.
+func (c *Channel) awaitFleet(ctx context.Context) error {
+	for ctx.Err() == nil {
+		var changed <-chan struct{}
+		var wait time.Duration
+		err := c.with(func(now mono.Time) error {
+			if changed, wait = c.changed.next(), c.inner.ExpectsFleet(now); wait == 0 && !c.inner.Visits() {
+				return explainRefusal(engine.ErrNoFleet)
+			}
+			return nil
+		})
+		if wait == 0 {
+			return err
+		}
+		turn, cancel := context.WithTimeout(ctx, wait)
+		_ = c.await(turn, changed) // the next turn finds out what ended the wait
+		cancel()
+	}
+	return fmt.Errorf("%w: no member has said yet whether the channel has any: %w", ErrNoKeepers, ctx.Err())
+}
+
 // runErrand waits until two keepers have what start hands them.
 func (c *Channel) runErrand(ctx context.Context, start func(now mono.Time, done func(error)) (stop func())) error {
 	result := &outcome{settled: make(chan struct{})}
@@ -129,7 +151,7 @@ func (c *Channel) WaitKept(ctx context.Context, id ID) error {
 			case state == Void:
 				return errVoid
 			case c.inner.Fleet() == nil:
-				return explainRefusal(engine.ErrNoFleet)
+				return engine.ErrNoFleet
 			case c.isKept(id):
 				return nil
 			case c.inner.FleetRefusal() != nil && !c.inner.Kept(wire.ID(id)):
@@ -139,6 +161,11 @@ func (c *Channel) WaitKept(ctx context.Context, id ID) error {
 			c.inner.AskKept(now, wire.ID(id))
 			return nil
 		})
+		if errors.Is(err, engine.ErrNoFleet) {
+			if err = c.awaitFleet(ctx); err == nil {
+				continue
+			}
+		}
 		if changed == nil {
 			return err
 		}

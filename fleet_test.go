@@ -152,3 +152,11 @@ func TestPushesPassThroughNtfy(t *testing.T) {
 		return event.Message
 	})
 }
+
+func TestANewcomersFirstCallsWaitUntilItKnowsTheKeepers(t *testing.T) {
+	const gateway = "http://127.0.0.1:1"
+	p := NewKeptPair(t, gateway)
+	Check(Join(t, p.Ann.Invite()).Subscribe(Context(t), Must(skein.NewPushKey().Subscription(gateway+"/cat"))))
+	dan := Join(t, p.Ann.Invite())
+	Check(dan.WaitKept(Context(t), Must(dan.Send(Context(t), "", []byte("hello")))))
+}

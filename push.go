@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/pushbody"
 	"kestrel.example/skein/internal/format/seal"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/push"
 )
 
@@ -37,9 +38,14 @@ func (c *Channel) Subscribe(ctx context.Context, s Subscription) error {
 	} else if err != nil || len(s.Auth) != pushbody.AuthSize || len(s.Endpoint) > push.MaxEndpoint {
 		return fmt.Errorf("%w: a subscription has an endpoint of up to %d bytes, a P-256 key and a secret of %d bytes", ErrBadPush, push.MaxEndpoint, pushbody.AuthSize)
 	}
-	return c.runErrand(ctx, func(now mono.Time, done func(error)) func() {
-		return c.inner.Subscribe(now, push.Target(s), done)
-	})
+	subscribe := func(now mono.Time, done func(error)) func() { return c.inner.Subscribe(now, push.Target(s), done) }
+	if err := c.runErrand(ctx, subscribe); !errors.Is(err, engine.ErrNoFleet) {
+		return err
+	}
+	if err := c.awaitFleet(ctx); err != nil {
+		return err
+	}
+	return c.runErrand(ctx, subscribe)
 }
 
 // PushKey is the secret that decrypts a device's pushes, as text, for an app whose push library does not do that.

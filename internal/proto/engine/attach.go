@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
@@ -47,6 +48,22 @@ func (c *Channel) Fleet() *fleet.List {
 
 // Visits reports whether the member has keepers to visit.
 func (c *Channel) Visits() bool { return c.visitor != nil }
+
+// heraldWait is how long after its first sync a newcomer may still hear of the channel's fleet, through loss.
+const heraldWait = 3 * time.Second
+
+// ExpectsFleet returns 0 if the member has keepers or has no reason to expect any, and otherwise when to ask again.
+func (c *Channel) ExpectsFleet(now mono.Time) time.Duration {
+	switch {
+	case c.visitor != nil || !c.Awake():
+		return 0
+	case len(c.listing) > 0 || c.settings.Invited && c.settings.Joining:
+		return heraldWait
+	case c.settings.Invited && c.firstSyncAt != 0:
+		return max(0, c.firstSyncAt.Add(heraldWait).Sub(now))
+	}
+	return 0
+}
 
 // Pulling reports whether bundles are on their way from them.
 func (c *Channel) Pulling() bool { return c.visitor != nil && c.visitor.Pulling() }

@@ -179,13 +179,13 @@ func TestAPhoneOnAVisitGetsNoPush(t *testing.T) {
 	w.expect(w.pushedWithin(time.Second, w.ann.send("later")))
 }
 
-func TestAPushThatBringsNoVisitIsRepeatedThreeTimes(t *testing.T) {
+func TestAPushThatBringsNoVisitIsRepeatedFiveTimes(t *testing.T) {
 	w := newPushWorld(t)
 	first := w.ann.keep("first")
 	w.run(3 * time.Minute)
 	second := w.ann.keep("second")
 	w.run(time.Minute)
-	if w.expect(first, second); !slices.Equal(w.reminders, []wire.ID{first, first, first}) {
+	if w.expect(first, second); !slices.Equal(w.reminders, []wire.ID{first, first, first, first, first}) {
 		t.Errorf("the reminders are %v", w.reminders)
 	}
 }
@@ -347,5 +347,21 @@ func TestTheLaterSubscriptionHoldsWhateverThePhonesClockSays(t *testing.T) {
 		}
 		w.bob.phone.Sleep(w.now)
 		w.expect(w.ann.keep("news"))
+	}
+}
+
+func TestTheNextSeatRepeatsAPushThatHadBroughtNoVisit(t *testing.T) {
+	for _, visits := range []bool{false, true} {
+		w := newPushWorld(t)
+		id := w.pushedWithin(time.Second, w.ann.send("news"))
+		if visits {
+			w.bob.glance()
+		}
+		w.run(10 * time.Second)
+		if w.seats[0].Node = nil; visits {
+			w.expect(id)
+		} else {
+			w.expect(id, id)
+		}
 	}
 }

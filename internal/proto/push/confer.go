@@ -179,6 +179,9 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 		s := &p.siblings[seat]
 		switch s.stage, s.end = stage(r.Byte()), end; s.stage {
 		case pushed:
+			if end > p.covered && p.informed { // at a start all is old news
+				p.standBy(now, p.covered)
+			}
 			p.covered, p.laggingSince = max(p.covered, end), mono.Never
 		case pushing:
 			p.laggingSince = mono.Never

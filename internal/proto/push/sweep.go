@@ -18,7 +18,9 @@ const (
 	// After a failure, a channel's pushes pause for firstPause, and then ever longer. One is given up after maxTries: some hours.
 	firstPause, longestPause, maxTries = 250 * time.Millisecond, 5 * time.Minute, 50
 	// A push service may lose a push. So one that brings no visit is repeated after remindAfter, up to maxReminders times between two visits.
-	remindAfter, maxReminders = 20 * time.Second, 3
+	remindAfter, maxReminders = 20 * time.Second, 5
+	// standbyCheck is how often the other keepers look meanwhile whether that falls to them.
+	standbyCheck = 2 * time.Second
 	// stale is the age from which a message is not pushed, as after all three keepers have been down.
 	stale = time.Hour
 	// maxPosts is how many pushes a keeper has on their way.
@@ -58,6 +60,9 @@ type sweeping struct {
 	partial bool
 	// awaited holds the pushes that may have to be repeated, oldest first.
 	awaited []reminder
+	// Until standbyUntil, a sibling may owe reminders of the log after standbyAfter.
+	standbyAfter uint64
+	standbyUntil mono.Time
 	// inLine is true while it waits for its turn at the sender.
 	inLine   bool
 	pause    time.Duration
@@ -99,7 +104,7 @@ func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 	if len(news) == 0 {
 		return
 	}
-	p.notices, p.sweptAt, p.resumeAt, p.partial = news, now, now, false
+	p.notices, p.sweptAt, p.resumeAt, p.partial, p.standbyUntil = news, now, now, false, 0
 	p.table.expire(p.channel.Wall())
 	for _, row := range p.table.rows {
 		if row.queued || row.Endpoint == "" {
@@ -123,7 +128,7 @@ func (p *Pusher) Watches(device wire.Key, present func() bool) {
 // Looks says that a device has come for the news.
 func (p *Pusher) Looks(device wire.Key) {
 	if row := p.table.byDevice[device]; row != nil {
-		row.unheeded, row.reminders = nil, 0
+		row.unheeded, row.reminders, row.looked = nil, 0, p.channel.End()
 	}
 }
 
@@ -142,7 +147,35 @@ func (p *Pusher) remind(now mono.Time) {
 	p.awaited = nil
 }
 
+// standBy notes that a sibling has pushed the log from some end on. Its reminders would be lost with it.
+func (p *Pusher) standBy(now mono.Time, after uint64) {
+	if _, acts := p.channel.Seat(); acts {
+		return
+	}
+	if now >= p.standbyUntil {
+		p.standbyAfter = after
+	}
+	p.standbyUntil = now.Add(maxReminders * remindAfter)
+}
+
+// takeOver pushes that again to those who have not come for it, if this keeper now acts.
+func (p *Pusher) takeOver(now mono.Time) {
+	if now >= p.standbyUntil {
+		return
+	}
+	if _, acts := p.channel.Seat(); !acts || p.covered < p.channel.End() {
+		p.tickBy(now.Add(standbyCheck))
+		return
+	}
+	for _, row := range p.table.rows {
+		row.served = max(row.served, row.looked)
+	}
+	p.standbyUntil = 0
+	p.sweep(now, p.standbyAfter, p.covered)
+}
+
 func (p *Pusher) tickSweep(now mono.Time) {
+	p.takeOver(now)
 	p.remind(now)
 	if at := p.sweptAt.Add(watcherWait); now >= at {
 		p.queue, p.deferred = append(p.queue, p.deferred...), nil

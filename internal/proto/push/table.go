@@ -69,8 +69,8 @@ func (s Subscription) expired(wall time.Time) bool {
 type subscriber struct {
 	Subscription
 	hash uint64
-	// served is the end of the log up to which it has been pushed to, or has had all.
-	served uint64
+	// served is the end of the log up to which it has been pushed to, or has had all. Looked is the end at its last look.
+	served, looked uint64
 	// since is from when on it is owed messages, in Unix milliseconds.
 	since int64
 	// present, unless nil, reports whether the session of its last watch still stands.

@@ -85,8 +85,13 @@ func TestALongBranchUnderTheTopTakesFewRoundTrips(t *testing.T) {
 	bob := w.phone()
 	give(bob.chain(400, 20), w.keepers...)
 	give(bob.chain(500, 20), bob)
-	if w.within(7, "the look", bob.look()); len(bob.log) != 900 {
+	ended := bob.look()
+	if w.within(7, "the look", bob.visitor.Current); len(bob.log) != 900 {
 		t.Errorf("Bob has %d messages", len(bob.log))
+	}
+	w.within(30, "the giving of his own branch", ended)
+	if lacking := slices.DeleteFunc(slices.Clone(w.keepers), func(k *node) bool { return len(k.log) == 900 }); len(lacking) > 1 {
+		t.Errorf("%d keepers lack some", len(lacking))
 	}
 }
 
@@ -157,8 +162,17 @@ func TestAFullQuotaLosesNothing(t *testing.T) {
 	}
 }
 
-func TestOnlyTheVisitorsThatAreNeededAreSummoned(t *testing.T) {
+// newFullWorld has keepers that take no deposit, so that a message stays with its holder.
+func newFullWorld(t *testing.T) *world {
 	w := newWorld(t, 1)
+	for _, k := range w.keepers {
+		k.full = fleet.Full
+	}
+	return w
+}
+
+func TestOnlyTheVisitorsThatAreNeededAreSummoned(t *testing.T) {
+	w := newFullWorld(t)
 	ann, bob := w.phone(), w.phone()
 	give(ann.chain(1, 10), ann)
 	for i, summons := range []Summons{{}, {Holders: ann.heads}, {All: true}} {
@@ -171,7 +185,7 @@ func TestOnlyTheVisitorsThatAreNeededAreSummoned(t *testing.T) {
 }
 
 func TestASummonsReachesAVisitorThatIsWatching(t *testing.T) {
-	w := newWorld(t, 1)
+	w := newFullWorld(t)
 	holder, other := w.phone(), w.phone()
 	sought := holder.chain(50, 10)
 	give(sought[:1], holder)
