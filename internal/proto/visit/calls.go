@@ -142,7 +142,9 @@ func flag(set bool) byte {
 
 // LookCall returns a call for one keeper's heads, for a load generator that has no log.
 func LookCall(link wire.Secret, self wire.Key, to fleet.Keeper, done func(fleet.View, []wire.ID, fleet.Refusal)) *session.Call {
-	return newCall(link, self, to, kindLook, nil, func(_ mono.Time, s standing, rest *wire.Reader) { done(s.view, rest.IDs(nil, maxHeads), s.refusal) })
+	call := newCall(link, self, to, kindLook, nil, func(_ mono.Time, s standing, rest *wire.Reader) { done(s.view, rest.IDs(nil, maxHeads), s.refusal) })
+	call.Urgent = true // as a wake's is
+	return call
 }
 
 // DepositCall is LookCall for the deposit of a bundle.
