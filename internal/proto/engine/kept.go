@@ -62,13 +62,18 @@ func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 	} else if len(messages) > 0 {
 		return messages, len(c.peers()) > 0 && (len(messages) > 1 || c.election.Working(c.now()))
 	}
-	pending := func(id wire.ID) bool { return id != wire.ID{} && v.Bundle(id) != nil && !c.Kept(id) }
-	if pending(c.newest) {
-		return []*wire.Bundle{v.Bundle(c.newest)}, true
+	pending := func(id wire.ID) *wire.Bundle {
+		if id == (wire.ID{}) || c.Kept(id) {
+			return nil
+		}
+		return v.Bundle(id)
+	}
+	if b := pending(c.newest); b != nil {
+		return []*wire.Bundle{b}, true
 	}
 	for c.newest = (wire.ID{}); len(c.inquired) > 0; c.inquired = c.inquired[1:] {
-		if pending(c.inquired[0]) {
-			return []*wire.Bundle{v.Bundle(c.inquired[0])}, true
+		if b := pending(c.inquired[0]); b != nil {
+			return []*wire.Bundle{b}, true
 		}
 	}
 	return nil, false
