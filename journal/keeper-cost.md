@@ -14,7 +14,7 @@
 | Messages alone: p99, and cores | 48 to 73 ms, 1.06 to 1.10 | 37 to 61 ms, 0.85 to 1.00 |
 | Ready after a kill; after also missing 12,000 messages | | 2.4 to 2.8 s; 3.4 to 3.8 s |
 
-In the run that failed, the virtual machine waited 44 CPU seconds for its host, against 0.5 in the others. I have not shown that this was the only cause.
+In the run that failed, the virtual machine waited 44 CPU seconds for its host, against 0.5 in the others. "A keeper that loses its processor", below, repeats that.
 All other figures here are of real processes on three to six cores, which held three servers *and* the load, on a machine with a load average of 25 to 145.
 
 **The roofline.** A wake needs four X25519 multiplications of 45 µs, one from a table, and four packets: about 0.25 ms, or 32,000 a second on 8 cores. It takes 0.41 ms.
@@ -74,6 +74,18 @@ With 54,400 phones that joined in 30 s, the three keepers collapsed. Each answer
 A keeper that was stopped for 1.5 s under 2,500 wakes a second failed none, and the slowest took 4.1 s.
 
 **Not solved:** when the busy channel of those 54,400 jammed, its keepers' mutexes were full again, with scans of all that was parked, and of all links at each tick.
+
+### A keeper that loses its processor
+
+To repeat the failed run, I gave a keeper one core and 1,200 wakes a second for 6 s, and stopped it for 75 ms of every 100 during 9 s. That is more than it can serve, so it must turn hellos away.
+The result looked the same: a p99 of 10 s, and many wakes failed. Part of that was the benchmark's fault. Its looks were not marked urgent, so it retried as a phone does for a call that nobody waits for, with pauses that grow fourfold. A real wake's pauses double.
+
+| The benchmark's wakes retry | Failed of 7,200, three runs each in turn, on a machine that grew busier |
+| --- | --- |
+| Like idle calls | 1,011; 1,787; 1,840 |
+| Like a phone's wake, as now | 0; 213; 667 |
+
+So the failures are wakes that a starved keeper had put off for over 10 s. Nothing in the keeper was changed for this.
 
 ### More than one mutex
 

@@ -22,7 +22,7 @@ A takeover in the middle of a sweep also repeats the whole sweep.
 
 **Reminders.** At first a push that the gateway had taken counted as done. `pockets` at 1,000 phones then had 72 `unpushed` verdicts (simulated, seed 1, 5% of pushes lost). In those that we read, the message was kept before the phone's latest sleep:
 presumably its push was lost, and it woke for another channel only. Now a push that brings no look or watch is repeated after 20 s, three times at most between two visits. That gave 0 verdicts, and 1.13 pushes a wake in place of 1.12.
-The price falls on an app that only shows notifications: three repeats each time it has been opened. Four losses in a row still leave a phone unpushed.
+The price falls on an app that only shows notifications: three repeats each time it has been opened. The number was later raised to five: see below.
 
 **Three faults that a model acting as tester found** on real nodes had one cause: a push was decided once, at the sweep.
 
@@ -35,4 +35,40 @@ The price falls on an app that only shows notifications: three repeats each time
 Two more came from keepers that had just started. One pushed old messages by its old table, so it now waits up to 20 s for a sibling's. And in an owned channel, five of six subscribers once got no push while a keeper refilled.
 A keeper that lacked their joins would skip them and tell its siblings that all was pushed, so it no longer says that. We inferred that cause, and could not repeat the run.
 
-At full size `pockets` had 3 `unpushed` verdicts (simulated, seed 202). The one that we read was a sleep that began 67 s after the message, past the last reminder.
+## Pushes that were never made
+
+`pockets` had 3 `unpushed` verdicts at full size (simulated, seed 202), and 111, 0 and 97 on 200 real processes. Those had different causes.
+
+**Simulated.** A full run costs over an hour of CPU, so we made the misses commoner: 500 phones, with 30% of pushes lost in place of 5%. At 15% there were none. We printed each push, look and sleep around each verdict.
+
+| Cause | Verdicts, seed 2 | Now |
+| --- | --- | --- |
+| The push and its three reminders brought no visit. Each later sleep of that phone is a verdict too. | 10, of 4 phones | Five reminders. At 5% and some 40,000 pushes, a run expects 0.25 such phones with three, and 0.0006 with five. |
+| The push was lost, and its keeper was killed or wiped before the reminder | 3, of 3 phones | For 100 s after a sibling's push, a keeper that comes to act pushes it again to those who have not looked in |
+
+With both changes that seed has none, and 1.57 pushes a wake as before. A keeper that restarts before its siblings notice still loses its reminders. Copying each reminder to the siblings would cover that, for a call with every push; we did not build it.
+
+**Real.** The first try at repeating it, on three cores, had no verdict. On two it had 34. None of those phones had been pushed to at all in that channel, and the keepers' files of subscriptions still grew 100 s after the warm-up.
+Half the phones' CPU time went on system calls, many of them to create and sync files. So phones fell asleep, or their processes ended, before `Subscribe` had got through, and the node forgot the call.
+
+| Option | Verdict |
+| --- | --- |
+| The lab's app subscribes at each start, as the manual advises | It hides the fault. A real app whose call times out has no pushes until its next start, and only a push may cause that. |
+| The node tries until it succeeds, asleep too | A sleeping node must be silent, and its process may be gone |
+| **The node stores the subscription, and tries whenever the channel is awake** | Built. It also covers a newcomer that has yet to hear of the fleet, and a channel whose fleet loses to another. |
+
+A phone that sleeps before any keeper has its subscription still gets no push until it has woken once. `Subscribe` has then not returned nil.
+
+## Pushes to an old endpoint
+
+`Subscribe` returned once two keepers had it, and the third could be the one that pushes. Each row has a scripted test that failed before.
+
+| Fault | Now |
+| --- | --- |
+| The acting keeper heard in one answer that the news was kept and that its table differed, and swept at once | It copies the rows first. Any two keepers have every subscription between them. |
+| A reminder fell due before it had heard | `Subscribe` also waits for the first seat, for up to 3 s, unless that is failing |
+| A keeper raised each subscription's serial above the one that it held, so that a wrong clock did no harm. A request that came late then beat its successor, at all three, for good. | The keeper only names a serial, and the phone asks again with it. Nobody asks again for a late request. |
+
+We found the last by reading, while looking for the first. Two tests passed at first on the old code: in one the sibling's first answer was "lacking", which left time to copy, and in the other the delayed packet was only a hello.
+
+**A banned phone's `Subscribe` timed out** if only one keeper answered, since a refusal took two. One is now enough if no other has accepted and the call is stuck, and so is the phone's own knowledge of its ban.

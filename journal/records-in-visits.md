@@ -16,3 +16,21 @@ A banned key is refused, joins the mesh, and learns of its ban there. So the rul
 
 The work showed two older faults. Keepers took each other for keys whose passes had yet to come, so they never conferred about pushes: every message was pushed three times, and subscriptions were lost as disks were replaced.
 And a tally never carried its count of joins, so they were compared on every link, a second apart, and `Revoke` on a visit ran out of time.
+
+## An owner that attaches while asleep
+
+`AttachFleet` handed over only the ticket. The keepers got the records by a link, so a sleeping owner's had none, and could not show a newcomer their own role.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the channel awake until a look has ended | Dropped on paper. A paused channel would publish its outbox and fetch its backlog. |
+| Put the fleet's grant into the ticket | Dropped on paper. Keepers would then serve without the bans. |
+| **The ticket's call carries the exchange above** | Built. It ends when the keeper takes no more and has stored all. A test does it with 1,500 bans, which take several calls. |
+
+A keeper takes these records from any holder of the ticket, since it cannot know the owner's node before it has them. Each is verified as on a link.
+
+## A muted writer's receipt
+
+A writer that was muted in its sleep woke, and its deposit took one round trip where the records took two. So its app was told "kept", and then "void".
+Refusing the deposit would leave the message in the outbox, ahead of all that the writer sends once it may again. Waiting for the records at every deposit would slow all sends while moderators are busy.
+So a keeper's receipt names its records' digest only if they make the message void, and then counts once the writer has stored them. A mute that has yet to reach two keepers can still void a kept message.

@@ -19,7 +19,6 @@ const MaxText = 3993
 // Push is one notification.
 type Push struct {
 	Target
-	To      wire.Key
 	Channel wire.ChannelID
 	// ID is that of the newest message which another key has written. It stands for all earlier ones too.
 	ID   wire.ID
@@ -137,9 +136,6 @@ func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher 
 	}
 	return p
 }
-
-// Subscribers counts the rows of the table.
-func (p *Pusher) Subscribers() int { return len(p.table.rows) }
 
 // Deadline returns when Tick is next due.
 func (p *Pusher) Deadline() mono.Time { return p.due }

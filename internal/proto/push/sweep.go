@@ -227,7 +227,7 @@ func (p *Pusher) postNext() bool {
 		p.finish(row)
 		return false
 	}
-	push, index, serial := Push{row.Target, row.Device, p.channel.ID(), n.Message.ID, n.text}, n.Index, row.Serial
+	push, index, serial := Push{row.Target, p.channel.ID(), n.Message.ID, n.text}, n.Index, row.Serial
 	var outcome Outcome
 	s.posts, row.unheeded = s.posts+1, n
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { outcome = s.gateway.Post(push) }, Done: func(now mono.Time) {

@@ -22,10 +22,10 @@ import (
 //	look       nothing                                 the heads on disk, and any summons
 //	fetch      what it lacks, and what it has of that  bundles, or a page of them, or "busy"
 //	watch      heads, a summons' digest, urgent        once those change: the heads, the latest bundles, a new summons
-//	deposit    an ID, ms to wait for it, bundles       1 and the height from which the log is whole, or 0 and what it lacks
-//	ticket     a ticket                                nothing
+//	deposit    an ID, ms to wait for it, bundles       a receipt: that it has the message, or what it lacks
+//	ticket     a ticket, and an answer about records   if owned: storing, took any, the records' digest, a question
 //	list       only the kind                           only the list
-//	subscribe  a subscription                          nothing
+//	subscribe  a subscription                          0, or the serial that it must have
 //	confer     heads, and digests of subscriptions     how far those are pushed, or the rows that differ
 //	offer      what kind of helper it is               the visitors' keys and addresses
 //	refer      how many helpers it wants               the helpers' keys and addresses
