@@ -68,6 +68,9 @@ func (c *Channel) ExpectsFleet(now mono.Time) time.Duration {
 // Pulling reports whether bundles are on their way from them.
 func (c *Channel) Pulling() bool { return c.visitor != nil && c.visitor.Pulling() }
 
+// Giving reports whether a Sync waits for bundles that are on their way to them.
+func (c *Channel) Giving() bool { return c.visitor != nil && c.visitor.Giving() }
+
 // FleetRefusal returns why the keepers refuse this member or its messages, or nil.
 func (c *Channel) FleetRefusal() error {
 	if c.visitor == nil || c.visitor.Refusal() == 0 {

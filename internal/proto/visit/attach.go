@@ -56,11 +56,11 @@ func admit(now mono.Time, keeper Keeper, r *wire.Reader) (fields []byte, refusal
 	if err != nil {
 		return nil, fleet.BadToken
 	}
-	if refusal = keeper.Admit(ticket); refusal != 0 || ticket.Secret.Traits()&wire.Owned == 0 {
+	if refusal = keeper.Admit(ticket); refusal != 0 {
 		return nil, refusal
 	}
 	d, refusal := keeper.Desk(ticket.Secret.Channel())
-	if refusal != 0 {
+	if refusal != 0 || d.shelf.Papers() == nil {
 		return nil, refusal
 	}
 	papers := d.shelf.Papers()

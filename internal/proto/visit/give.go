@@ -76,5 +76,8 @@ func (v *Visitor) tickGiving(now mono.Time) {
 	}
 }
 
+// Giving reports whether a look waits only for deposits.
+func (v *Visitor) Giving() bool { return len(v.debtors) > 0 }
+
 // Ended reports whether the log on disk has all that was kept before that look began, and the member has given what it could.
 func (v *Visitor) Ended(r Round) bool { return r != 0 && r <= v.ended }
