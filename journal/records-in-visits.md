@@ -34,3 +34,8 @@ A keeper takes these records from any holder of the ticket, since it cannot know
 A writer that was muted in its sleep woke, and its deposit took one round trip where the records took two. So its app was told "kept", and then "void".
 Refusing the deposit would leave the message in the outbox, ahead of all that the writer sends once it may again. Waiting for the records at every deposit would slow all sends while moderators are busy.
 So a keeper's receipt names its records' digest only if they make the message void, and then counts once the writer has stored them. A mute that has yet to reach two keepers can still void a kept message.
+
+## An erased message that came before its records
+
+A member refuses an erased bundle until it has the author's pass and the redaction, and a visitor asked each keeper for an ID only once. If all had answered before the records did, the look waited 3 s or more.
+The tester saw that in about one wake in 30 after purges, and guessed the cause. A scripted test showed it only with one keeper down. Now new records let a visitor ask again.

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -72,6 +73,14 @@ func (w ownedWorld) setRole(key wire.Key, role record.Role) {
 	w.run(2 * time.Second)
 }
 
+func (w ownedWorld) redact(b *wire.Bundle) {
+	h := policy.HeaderOf(&b.Messages[0])
+	redact := func(s policy.Signer) ([]record.Draft, error) {
+		return s.Redact([]wire.PostID{h.Post}, []policy.Seat{h.Seat})
+	}
+	w.mod.Moderate(w.now, nil, redact, func(err error) { must(0, err) })
+}
+
 // visit wakes the phone, and checks that keepers end its Sync with no link.
 func (m member) visit() {
 	w := m.phone.w
@@ -137,11 +146,7 @@ func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
 	fair := w.mod.keep("fair")
 	foul := spammer.keep("foul")
 	w.run(3 * time.Second)
-	h := policy.HeaderOf(&spammer.Bundle(foul).Messages[0])
-	redact := func(s policy.Signer) ([]record.Draft, error) {
-		return s.Redact([]wire.PostID{h.Post}, []policy.Seat{h.Seat})
-	}
-	w.mod.Moderate(w.now, nil, redact, func(err error) { must(0, err) })
+	w.redact(spammer.Bundle(foul))
 	w.run(time.Second)
 	clear(w.outcomes)
 	w.run(2 * time.Minute)
@@ -235,5 +240,25 @@ func TestAVisitorGivesTheKeepersAMessageOfOneWhoseJoinTheyMissed(t *testing.T) {
 	w.mod.glance()
 	if bob.glance(); !bob.Had(id) {
 		t.Error("Bob lacks the message")
+	}
+}
+
+func TestAnErasedMessageIsFetchedAgainOnceItsRecordsHaveCome(t *testing.T) {
+	w, random := newOwnedWorld(t), rand.New(rand.NewPCG(1, 0))
+	var sleepers []member
+	for range 20 {
+		sleepers = append(sleepers, w.sleeper())
+	}
+	spammer := w.enter(w.newNode())
+	w.redact(spammer.Bundle(spammer.keep("foul")))
+	w.setRole(spammer.phone.Key(), record.None)
+	id := w.mod.keep("sorry about that")
+	w.run(time.Minute)
+	w.keepers[0].Node = nil
+	w.hold = func(packet) bool { return random.IntN(5) > 0 }
+	for _, bob := range sleepers {
+		bob.phone.Wake(w.now)
+		w.within(time.Second, "the message", func() bool { return bob.Had(id) })
+		bob.phone.Sleep(w.now)
 	}
 }

@@ -122,6 +122,9 @@ func (v *Visitor) tickRecords(now mono.Time) {
 		}
 		if brought {
 			v.inVain = 0
+			for i := range v.sources { // an erased bundle is refused until its records have come
+				v.sources[i].tried = nil
+			}
 		}
 		v.summoned = v.summoned || v.inVain >= fleet.Seats
 	})
