@@ -76,7 +76,7 @@ func TestLargestListFits(t *testing.T) {
 
 func TestTicketFitsAPacketAndKeepsLaterFields(t *testing.T) {
 	long := slices.Repeat([]string{strings.Repeat("a", 95) + ":7000"}, 8)
-	ticket := Ticket{Secret: wire.Secret{1}, Token: make(Token, MaxToken), Introducers: long, Later: []byte{9, 9}}
+	ticket := Ticket{Secret: wire.Secret{1}, Token: make(Token, MaxToken), Spare: Token{}, Introducers: long, Later: []byte{9, 9}}
 	got, err := ParseTicket(ticket.Append(nil))
 	if ticket.Introducers = long[:6]; err != nil || !reflect.DeepEqual(got, ticket) {
 		t.Fatalf("got %v, %v", got, err)

@@ -13,10 +13,12 @@ const MaxTicket = 900
 
 // Ticket asks a fleet to keep a channel. It lets a keeper link to the members, and holds no key to a sealed channel's text.
 //
-//	secret[32] | length, token | count, introducers | owner[32], if the secret is of an owned channel | later fields
+//	secret[32] | length, token | length, spare token | count, introducers | owner[32], if the secret is of an owned channel | later fields
 type Ticket struct {
 	Secret wire.Secret
 	Token  Token
+	// Spare is the last other token that a keeper was shown, or empty.
+	Spare Token
 	// Introducers are each a "host:port".
 	Introducers []string
 	Owner       wire.Key
@@ -30,7 +32,7 @@ func (t Ticket) Append(b []byte) []byte {
 		t.Later = slices.Concat(t.Owner[:], t.Later)
 	}
 	for listed := len(t.Introducers); ; listed-- {
-		whole := append(hosts.AppendTexts(appendSized(append(b, t.Secret[:]...), t.Token), t.Introducers[:listed]), t.Later...)
+		whole := append(hosts.AppendTexts(appendSized(appendSized(append(b, t.Secret[:]...), t.Token), t.Spare), t.Introducers[:listed]), t.Later...)
 		if len(whole)-len(b) <= MaxTicket || listed == 0 {
 			return whole
 		}
@@ -42,7 +44,7 @@ func ParseTicket(raw []byte) (Ticket, error) {
 	var t Ticket
 	r := wire.NewReader(slices.Clone(raw))
 	r.Fill(t.Secret[:])
-	t.Token, t.Introducers = r.Sized(), hosts.ReadTexts(&r)
+	t.Token, t.Spare, t.Introducers = r.Sized(), r.Sized(), hosts.ReadTexts(&r)
 	if t.Secret.Traits()&wire.Owned != 0 {
 		r.Fill(t.Owner[:])
 	}

@@ -74,7 +74,8 @@ func Start(now mono.Time, node *engine.Node, config Config) (*Keeper, error) {
 		if err := errors.Join(err, tokenErr); err != nil {
 			return nil, fmt.Errorf("the folder is no keeper's of this fleet: channel %v: %w", c.ID(), err)
 		}
-		k.channels[c.ID()] = &kept{Channel: c, tenant: k.quotas.enter(admission)}
+		spare, _ := k.quotas.open(ticket.Spare)
+		k.channels[c.ID()] = &kept{Channel: c, tenant: k.quotas.enter(admission), spare: spare}
 		if c.Recovering() != "" {
 			record.Whole[fleet.ShardOf(c.ID())] = 0
 		}
@@ -136,11 +137,6 @@ func (k *Keeper) Seat(id wire.ChannelID) (*engine.Channel, fleet.View, fleet.Ref
 
 // Acts implements engine.Keeper.
 func (k *Keeper) Acts(id wire.ChannelID) bool { return k.seats.Acts(k.node.Now(), id) }
-
-// RefusesDeposit implements engine.Keeper.
-func (k *Keeper) RefusesDeposit(c *engine.Channel) fleet.Refusal {
-	return k.quotas.refuses(k.List().Policy, k.channels[c.ID()].tenant)
-}
 
 // Request implements engine.Keeper.
 func (k *Keeper) Request(r session.Request) { r.Answer(k.Serve(k.node.Now(), r.From(), r.Body)) }

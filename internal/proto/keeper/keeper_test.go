@@ -230,3 +230,16 @@ func TestAKeeperThatHandsOnManyChannelsTakesNewOnesMeanwhile(t *testing.T) {
 		return len(heir.Channels()) == 0
 	})
 }
+
+func TestAChannelMovesToItsSecondPassOnceTheFirstIsRevoked(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	must(0, ann.attach(w.pass(fleet.Admission{Account: "new", Channels: 1, Expires: w.wall().Add(time.Minute)})))
+	w.run(2 * time.Minute)
+	w.change(func(l *fleet.List) { l.Policy.Revoked = []string{"app"} })
+	ann.keep("before a restart")
+	for _, k := range w.keepers {
+		k.start()
+	}
+	ann.keep("after it")
+}

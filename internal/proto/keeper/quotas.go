@@ -52,11 +52,17 @@ func (q *quotas) admits(policy fleet.Policy, token fleet.Token, wall time.Time) 
 		return nil, fleet.BadToken
 	case !a.Expires.IsZero() && wall.After(a.Expires):
 		return nil, fleet.Expired
-	case reached(q.accounts[a.Account].Channels, a.Channels):
-		return nil, fleet.TooManyChannels
 	default:
-		return a, q.refuses(policy, tenant{admission: a})
+		return a, q.refusesAnother(policy, a)
 	}
+}
+
+// refusesAnother returns why an account takes no further channel, or 0.
+func (q *quotas) refusesAnother(policy fleet.Policy, a *fleet.Admission) fleet.Refusal {
+	if reached(q.accounts[a.Account].Channels, a.Channels) {
+		return fleet.TooManyChannels
+	}
+	return q.refuses(policy, tenant{admission: a})
 }
 
 // refuses returns why a channel takes no more, or 0.
