@@ -10,4 +10,5 @@
 
 Drawn seed 105526 with keepers, at 1838a235, showed that the rule had become too strict. A member from now took a lone old message without its cites, and so had to mark all lower ones.
 A newcomer took its start from that member, with the doubt, and marked a new message of height 1 as its source did. It has to: the start covers the old message, but perhaps not its ancestors.
-The judge now allows a member from now a mark that some member has made under a higher marked entry (`TestMemberFromNowMayInheritTheDoubtOfAnothersMark`).
+The first cure allowed a member from now any mark that some member had made under a higher marked entry. A model acting as tester found that looser than needed.
+Now the simulator hands a newcomer the highest late height of the members that it met before its start, and the judge has its old rule again (`TestMemberFromNowInheritsDoubtOnlyWithItsStart`). Put back on 1838a235, that passes the seed.

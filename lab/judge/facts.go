@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"maps"
 	"slices"
 )
 
@@ -22,8 +21,6 @@ type channelFacts struct {
 	Spans map[uint32][]span
 	// FirstGap is when an app was first told that something is given up, or never.
 	FirstGap int64
-	// UnderLate holds, by Seq, the messages that some app got with that mark.
-	UnderLate map[uint32]bool
 	// Kept says, by Seq, when each message that is known to be kept was so at the latest.
 	Kept map[uint32]int64
 }
@@ -55,7 +52,7 @@ type declaration struct {
 func (f *facts) channel(index, messages int) *channelFacts {
 	c := f.Channels[index]
 	if c == nil {
-		c = &channelFacts{FirstGap: never, UnderLate: map[uint32]bool{}, Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
+		c = &channelFacts{FirstGap: never, Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
 		if f.Channels == nil {
 			f.Channels = make(map[int]*channelFacts)
 		}
@@ -79,7 +76,6 @@ func (f *facts) merge(other *facts) {
 				our.survives || h.survives, our.shared || h.shared,
 			}
 		}
-		maps.Copy(ours.UnderLate, theirs.UnderLate)
 		for seq, at := range theirs.Kept {
 			ours.keep(seq, at)
 		}
@@ -128,11 +124,6 @@ func (w *worker) gather() {
 			}
 			if len(t.sends) > 0 {
 				w.gatherSends(c, t, life)
-			}
-		}
-		for _, e := range t.events {
-			if e.is(UnderLate) {
-				c.UnderLate[e.seq] = true
 			}
 		}
 		for _, e := range t.kept {

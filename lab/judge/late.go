@@ -12,13 +12,13 @@ import (
 // countLate judges a marked entry. The worker's waived must be that of its life.
 //
 // Nobody knows what a lost message followed, so from its first gap on a member may mark what turns out to be in order.
-// A member from now inherits that doubt with its start. Otherwise it may mark only history, and what some member has
-// marked under a higher marked entry: a fork can hide that entry's ancestors, and a start passes that doubt on too.
+// A member from now inherits that doubt with its start. Otherwise it may mark only history, and what is lower than
+// an entry that it has marked, or that those who lent it its start had: a fork can hide that entry's ancestors.
 func (w *worker) countLate(t *thread, life int, e event) {
 	c, by := w.ledgers[t.channel], e.at+w.options.Slack.Microseconds()
 	gaps := t.lives[life].gaps
 	gaveUp := len(gaps) > 0 && gaps[0].at <= by
-	skipped := w.plan.FromNow(t.channel, w.node, w.history) && (w.waived.all.has(c.bySeq[e.seq]) || c.FirstGap <= by || c.UnderLate[e.seq])
+	skipped := w.plan.FromNow(t.channel, w.node, w.history) && (w.waived.all.has(c.bySeq[e.seq]) || c.FirstGap <= by || e.is(UnderLate))
 	if w.sheet.Tally.Late++; !gaveUp && !skipped {
 		w.sheet.Tally.WronglyLate++
 		w.cite("got message %d of channel %d marked late at %v, though it had neither skipped it nor given anything up", e.seq, t.channel, asDuration(e.at))

@@ -127,21 +127,22 @@ func TestMemberFromNowMayMarkOnlyWhatIsLowerThanAMarkedEntry(t *testing.T) {
 	}
 }
 
-func TestMemberFromNowMayInheritTheDoubtOfAnothersMark(t *testing.T) {
-	for height, want := range map[uint64]report.Promises{4: {}, 5: {WronglyLate: 2}} {
+func TestMemberFromNowInheritsDoubtOnlyWithItsStart(t *testing.T) {
+	for inherited, want := range map[uint64]report.Promises{5: {}, 4: {WronglyLate: 1}, 0: {WronglyLate: 1}} {
 		s := threeMessages(t, ", from_now_share = 1")
-		var marker judge.Marker
+		var bobs, cats judge.Marker
 		s.hit(scenario.Join, bob, 0.5, 0.5)
 		s.hit(scenario.Wipe, bob, 10, 11)
 		s.phones[bob].SetBack(at(10), judge.Wiped)
 		s.phones[bob].Waived(at(12), 0, []plan.Seq{0, 1}, judge.Before)
-		s.phones[bob].GotMarked(at(13), 0, 1, marker.Next(5, true, false))
-		s.phones[bob].GotMarked(at(14), 0, 2, marker.Next(height, true, false))
+		s.phones[bob].GotMarked(at(13), 0, 1, bobs.Next(5, true, false))
+		s.phones[bob].GotMarked(at(14), 0, 2, bobs.Next(4, true, false))
 		s.hit(scenario.Join, cat, 2.5, 2.5)
 		s.phones[cat].Waived(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
-		s.phones[cat].GotMarked(at(14), 0, 2, judge.Late)
+		cats.Inherit(inherited)
+		s.phones[cat].GotMarked(at(14), 0, 2, cats.Next(4, true, false))
 		if r := s.judge(t); r.Promises != want {
-			t.Errorf("at height %d, under another's mark at 5: %+v", height, r.Promises)
+			t.Errorf("at height 4, with a start that was marked at %d: %+v", inherited, r.Promises)
 		}
 	}
 }

@@ -32,12 +32,18 @@ const (
 	// Late and Repeat are the product's marks.
 	Late Marks = 1 << iota
 	Repeat
-	// UnderLate means that the entry is lower than an earlier one of the log which was marked late.
+	// UnderLate means that the entry is lower than an earlier one of the log which was marked late, or than what the log has inherited.
 	UnderLate
 )
 
 // Marker works out the Marks of one log's entries, in order.
 type Marker struct{ highestLate uint64 }
+
+// HighestLate returns the height under which a late entry is UnderLate.
+func (m *Marker) HighestLate() uint64 { return m.highestLate }
+
+// Inherit takes the HighestLate of a member from which this one may have taken its start.
+func (m *Marker) Inherit(height uint64) { m.highestLate = max(m.highestLate, height) }
 
 // Next returns those of the next entry.
 func (m *Marker) Next(height uint64, late, repeat bool) (marks Marks) {

@@ -94,21 +94,10 @@ func (m *member) attachFleet(s *seat) {
 // noteKeepersSync follows a Sync that has returned, once the app has read its log. It reports whether keepers ended it.
 func (m *member) noteKeepersSync(s *seat, ticket engine.Ticket, calledAt mono.Time) bool {
 	byKeepers := s.channel.SyncedByKeepers(ticket)
-	if !byKeepers || m.run.fleet.forfeit {
-		return byKeepers
+	if byKeepers && !m.run.fleet.forfeit {
+		m.recorder.SyncedByKeepers(m.clock, s.index, calledAt)
 	}
-	now, disk := m.clock, m.disk
-	record := func() {
-		if m.disk == disk {
-			m.recorder.SyncedByKeepers(now, s.index, calledAt)
-		}
-	}
-	if len(s.unrecorded) == 0 {
-		record()
-	} else { // the judge has yet to hear what the app may go without, and never will if the disk is lost first
-		m.findLater(s, func() func() { return record })
-	}
-	return true
+	return byKeepers
 }
 
 // linkedKeepers returns those among a member's neighbours.

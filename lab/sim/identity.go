@@ -28,6 +28,8 @@ type identity struct {
 	missed []plan.Slot
 	// twinsLast is the latest try of the phone with the same author key, until this one has repeated it.
 	twinsLast *try
+	// unanswered holds the tries that the app repeats first: see putOffCopiedSends.
+	unanswered []try
 	// formerly holds what the app had read in logs that were deleted when it left, until it sends again.
 	formerly *bitset
 }

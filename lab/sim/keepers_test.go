@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/scenario"
 )
 
@@ -37,18 +36,12 @@ func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 		500193: "a keeper is wiped in the instant of its start",
 		510720: "a member from now finds its start, ends a Sync and is wiped within one window",
 		551415: "a keeper can pass a gap only on a link to a sibling that is full",
+		572944: "a second device is copied with open sends, which the first then loses and repeats",
+		105526: "a member from now inherits a late mark with its start",
 		400122: "there is no introducer, and every keeper that the pass names is replaced",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %.300v", story, err)
 		}
 	}
-}
-
-// A second device is copied with unsynced sends, which the original then loses and sends again. Readers mark the second try
-// as a repeat. But the simulator gives both one number, so the judge counts a duplicate.
-func TestSeedInWhichTheSimulatorNumbersTwoTriesAlike(t *testing.T) {
-	t.Parallel()
-	_, err := Drawing{Size: 1, MockCiphers: true, Keepers: true}.Try(t.Context(), 572944)
-	unmet.Bound(t, err == nil, "%.300v", err)
 }

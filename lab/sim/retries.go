@@ -77,8 +77,25 @@ func (c *chaos) twin() *member {
 	return c.m.run.members[1-c.m.index]
 }
 
-// pick returns the send to repeat: the twin's last, or one from before the last set-back, mostly a late one.
+// putOffCopiedSends follows a power loss, which may have taken an open send that a second device has. Repeating that makes
+// a second message. So it is left to retry, which gives it a Seq of its own.
+func (m *member) putOffCopiedSends() {
+	m.unacked = slices.DeleteFunc(m.unacked, func(open sending) bool {
+		copied := !open.returned && slices.ContainsFunc(m.copied, func(s sending) bool { return s.id == open.id })
+		if s := m.seat(open.room.id); copied {
+			s.unanswered, s.old = append(s.unanswered, s.triesOf(open.key)...), len(s.tries)
+		}
+		return copied
+	})
+}
+
+// pick returns the send to repeat: an unanswered one, the twin's last, or one from before the last set-back, mostly a late one.
 func (c *chaos) pick(s *seat) *try {
+	if len(s.unanswered) > 0 {
+		t := &s.unanswered[0]
+		s.unanswered = s.unanswered[1:]
+		return t
+	}
 	if t := s.twinsLast; t != nil && (s.lost == byNewDevice || c.retryDice.IntN(3) == 0) {
 		s.twinsLast = nil
 		return t
@@ -213,7 +230,7 @@ func (c *chaos) becomeSecondDevice() {
 		if m.node != nil || len(m.disk.Files()) > 0 || !first.canStandFor(m) {
 			return nil
 		}
-		m.disk = first.disk.Clone()
+		m.disk, first.copied = first.disk.Clone(), append(first.copied, first.unacked...)
 		m.disk.SetFull(false)
 		c.markRestored(m.disk)
 		for i := range m.seats {

@@ -90,4 +90,16 @@ func TestWhichPairsOfBadBytesMayCutALog(t *testing.T) {
 			t.Errorf("%s: it may be cut after %v, and not %v", name, c.cuts, cuts)
 		}
 	}
+	for _, hitBefore := range []bool{false, true} {
+		log, rotten := slices.Clone(sound), rottenLog(nil)
+		if hitBefore {
+			rotten.hit(log, bundle(1))
+		}
+		clear(log[records[1].offset+records[1].headLength() : records[1].end()])
+		rotten.hit(log, head(1))
+		log[head(1)] ^= 0xff
+		if cuts := rotten.cuts(log, math.MaxUint64); len(cuts) > 0 != hitBefore {
+			t.Errorf("a head whose bundle is zeroed, and was hit before: %v; it may be cut after %v", hitBefore, cuts)
+		}
+	}
 }

@@ -20,11 +20,20 @@ const (
 type soundRecord struct {
 	offset int
 	bytes  []byte
+	// inBundle is true if rot hit its bundle, and not its head.
+	inBundle bool
+	// zeroed is true if a redaction had moved it after an earlier hit in its bundle, which leaves only zeros of that.
+	zeroed bool
 }
 
 func (r soundRecord) end() int { return r.offset + len(r.bytes) }
 
 func (r soundRecord) headLength() int { return frameFixed + int(r.bytes[frameFixed-1]) }
+
+func (r soundRecord) id() wire.ID {
+	meta := wire.NewReader(r.bytes[frameFixed+1:])
+	return meta.ID()
+}
 
 // follows returns the index of the last entry before r.
 func (r soundRecord) follows() uint64 {
@@ -38,14 +47,13 @@ func (r soundRecord) standsIn(log []byte) bool {
 	return r.end() <= len(log) && slices.EqualFunc(r.bytes, log[r.offset:r.end()], func(a, b byte) bool { return a == b || a == ^b })
 }
 
-// damageIn reports which parts of r are bad in a log. A redaction moves a damaged bundle, and leaves only zeros of it.
+// damageIn reports which parts of r are bad in a log.
 func (r soundRecord) damageIn(log []byte) (head, bundle bool) {
 	if !r.standsIn(log) {
 		return false, false
 	}
 	found, n := log[r.offset:r.end()], r.headLength()
-	zeroed := len(found) > n && bytes.Count(found[n:], []byte{0}) == len(found)-n
-	return !bytes.Equal(found[:n], r.bytes[:n]), zeroed || !bytes.Equal(found[n:], r.bytes[n:])
+	return !bytes.Equal(found[:n], r.bytes[:n]), r.zeroed || !bytes.Equal(found[n:], r.bytes[n:])
 }
 
 // rottenLog is the records of one log file that rot has hit, whether or not they have been mended since.
@@ -62,7 +70,10 @@ func (l *rottenLog) hit(log []byte, offset int) {
 	for at := logHeader; at <= offset && at+frameFixed <= len(sound) && sound[at+frameFixed-1] > 0; { // a power loss can leave zeros
 		end := at + frameFixed + int(sound[at+frameFixed-1]) + int(binary.BigEndian.Uint32(sound[at+8:]))
 		if offset < end && end <= len(sound) {
-			*l = append(*l, soundRecord{at, sound[at:end]})
+			r := soundRecord{offset: at, bytes: sound[at:end]}
+			hitBefore := slices.ContainsFunc(*l, func(old soundRecord) bool { return old.inBundle && old.id() == r.id() })
+			r.inBundle, r.zeroed = offset >= at+r.headLength(), hitBefore && len(bytes.Trim(r.bytes[r.headLength():], "\x00")) == 0
+			*l = append(*l, r)
 		}
 		at = end
 	}
