@@ -23,6 +23,18 @@ A model acting as tester showed that one lost packet and a suspended phone are e
 We left it. The manual promises that `Sync` fails while a message is missing, and `sync_succeeds_while_missing` checks that in the same setting. Passing only the 30 s before the report would make `Sync`
 succeed at 5 s and fail at 35 s, with nothing changed. The error says that messages wait, the log can be read all the same, and `GiveUpAfter` bounds it.
 
+### Why no rule can let them
+
+Bob holds the second line and has never seen the first. Ann has fallen silent, and nobody in reach has the first line.
+
+1. Bob sees the same in both cases. One freezes Ann and the other kills her, but both are silence to him, and he cannot know the length of a message that he lacks. So a rule can go only by the time, and by what his search has found.
+2. The brief forbids dropping anything silently, and the manual promises the report within about a minute. `sync_succeeds_while_missing` waits for it. So Bob may not forget the second line.
+3. From the report on, that case demands that `Sync` fails. So `Sync` cannot succeed "for as long as Ann stays away", which is what `lost_packet_fails_all_syncs` calls right.
+4. That leaves the time before the report, in which its script happens to call. A rule for that window would pass both scripts. But the manual has promised since a80de10 that `Sync` does not succeed once a message "has waited 3 s for an earlier one", and Bob's has waited 5 s.
+
+So the case asks for the opposite of a released promise, by which an app may take a successful `Sync` to mean that nothing is held back. The failure is also no wrong answer: Bob lacks a message that he knows of, and the error says so.
+Cay, who does not hold the second line, syncs (real, one run). So does a member whose `Sync` keepers end, since that goes by what is kept.
+
 ## Sending the predecessor again: built, and not kept
 
 [The patch](half-sent-messages.patch) has an author publish her last message again beside the next, if it is unconfirmed, under 400 bytes and under 1 s old. A phone wrote two lines to a server
