@@ -12,6 +12,8 @@
 //	0x1a relay      member ID[8] | a packet for that member
 //	0x1b relayed    a packet
 //	0x20 withdraw   the last registration's nonce[8] | flags[1] | member ID[8]
+//	0x25 muster     asked: nonce[8] | member ID[8]; answered: nonce[8] | contacts of stayers | contacts of others
+//	0x26 hail       nothing: send a keep-alive
 package introducer
 
 import (
@@ -74,14 +76,15 @@ type Stats struct {
 
 // Server is one introducer. It is not safe for concurrent use.
 type Server struct {
-	out     Output
-	cookies hash.Hash
-	table   table
-	relayed flow.Bucket
-	sweepAt mono.Time
-	echoes  echoes
-	stats   Stats
-	buffer  []byte
+	out      Output
+	cookies  hash.Hash
+	table    table
+	relayed  flow.Bucket
+	sweepAt  mono.Time
+	echoes   echoes
+	turnouts map[link.Topic]*turnout
+	stats    Stats
+	buffer   []byte
 }
 
 // New returns an introducer that knows nobody. It panics if entropy fails.
@@ -91,11 +94,12 @@ func New(now mono.Time, entropy io.Reader, out Output) *Server {
 		panic(err)
 	}
 	return &Server{
-		out:     out,
-		cookies: hmac.New(sha256.New, seeds[:32]),
-		table:   newTable(rand.New(rand.NewChaCha8([32]byte(seeds[32:])))),
-		sweepAt: now.Add(sweepEvery),
-		buffer:  make([]byte, 0, link.MaxPacket),
+		out:      out,
+		cookies:  hmac.New(sha256.New, seeds[:32]),
+		table:    newTable(rand.New(rand.NewChaCha8([32]byte(seeds[32:])))),
+		sweepAt:  now.Add(sweepEvery),
+		turnouts: map[link.Topic]*turnout{},
+		buffer:   make([]byte, 0, link.MaxPacket),
 	}
 }
 
@@ -124,6 +128,8 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		if sender := s.hear(now, from); len(data) > link.RelayHeader {
 			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
 		}
+	case KindMuster:
+		s.muster(now, from, data)
 	case link.KindBatch:
 		s.registerAll(now, from, data)
 	default:
@@ -146,6 +152,7 @@ func (s *Server) Tick(now mono.Time) {
 	s.sendEchoes(now)
 	if now >= s.sweepAt {
 		s.table.sweep(now)
+		clear(s.turnouts)
 		s.sweepAt = now.Add(sweepEvery)
 	}
 }
@@ -168,7 +175,7 @@ func (s *Server) hear(now mono.Time, from netip.AddrPort) *client {
 		s.out.Packet(from, append(s.buffer[:0], byte(link.KindUnknown)))
 		return nil
 	}
-	c.heard = now
+	c.hear(now)
 	return c
 }
 

@@ -216,6 +216,10 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 			g.renew(now, v)
 			g.scout(now) // the others may have restarted too, and a spare would not say so for minutes
 		})
+	case kind == introducer.KindHail && s != nil:
+		n.emit(route{addr: from}, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
+	case kind == introducer.KindMuster:
+		n.receiveMuster(now, packet)
 	case kind == link.KindWithdraw:
 		n.receiveDeleted(packet)
 	case kind == link.KindChallenge || kind == link.KindRoster:

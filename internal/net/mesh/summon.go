@@ -27,14 +27,16 @@ type summons struct {
 	// next is where in the list of addresses the next turn begins.
 	next int
 	// aliases holds the members that answered at an address while they were linked at another.
-	aliases map[netip.AddrPort]link.MemberID
+	aliases   map[netip.AddrPort]link.MemberID
+	mustering mustering
 }
 
-// Summon starts or stops dialling the addresses of the invite and the public members that the group knows of.
+// Summon starts or stops dialling the addresses of the invite, the public members that the group knows of, and the
+// members that the introducer finds running.
 func (g *Group) Summon(now mono.Time, on bool) {
 	s := &g.summons
 	if on && !s.on {
-		s.since, s.dueAt, s.next = now, now.Add(g.node.atPace(summonAfter)), 0
+		s.since, s.dueAt, s.next, s.mustering = now, now.Add(g.node.atPace(summonAfter)), 0, mustering{}
 		g.wake(s.dueAt)
 	}
 	s.on = on
@@ -79,7 +81,10 @@ func (g *Group) summonable() (addrs []netip.AddrPort) {
 
 func (g *Group) tickSummons(now mono.Time) {
 	s := &g.summons
-	if !s.on || !g.due(now, s.dueAt) {
+	if !s.on {
+		return
+	}
+	if g.tickMusters(now); !g.due(now, s.dueAt) {
 		return
 	}
 	addrs := g.summonable()
