@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/lab/judge"
+	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/report"
 	"kestrel.example/skein/lab/scenario"
 )
@@ -50,6 +52,23 @@ func TestKeepersPromises(t *testing.T) {
 		s.get(c.wake, 0, bob, cat)
 		if r := s.judge(t); r.Promises != c.want {
 			t.Errorf("%s: %+v", name, r.Promises)
+		}
+	}
+}
+
+func TestSyncJustBeforeAWipeIsJudgedByTheWaiversOfThatLife(t *testing.T) {
+	for waived, want := range map[bool]report.Promises{true: {}, false: {FalselySynced: 1}} {
+		s := kept(t)
+		s.phones[bob].SyncedByKeepers(at(7), 0, at(6.1))
+		s.hit(scenario.Wipe, bob, 7.01, 8)
+		s.phones[bob].SetBack(at(7.01), judge.Wiped)
+		if waived {
+			s.phones[bob].WaivedEarlier(at(7), 0, []plan.Seq{0}, judge.Before)
+		}
+		s.phones[cat].Woke(at(20))
+		s.get(20, 0, bob, cat)
+		if r := s.judge(t); r.Promises != want {
+			t.Errorf("waived is %v: %+v", waived, r.Promises)
 		}
 	}
 }

@@ -14,6 +14,32 @@ type freshness struct {
 	// outdated is true if such a round has ended while the member was not up to date. Redone is the last that was run for that.
 	outdated bool
 	redone   reconcile.Ticket
+	lag      lag
+}
+
+// lag tells whether a member that fetches from keepers takes too long to get past what they have named.
+type lag struct {
+	// height is the keepers' top at since, which is zero while nothing is fetched.
+	height uint64
+	since  mono.Time
+	// slow is true if the log took too long for the height before.
+	slow bool
+}
+
+func (l lag) long(now mono.Time) bool { return l.slow || l.since != 0 && now.Sub(l.since) >= stubborn }
+
+func (c *Channel) measureLag() {
+	l, now := &c.freshness.lag, c.now()
+	if !c.Pulling() {
+		*l = lag{}
+		return
+	}
+	if l.since == 0 || c.top() > l.height {
+		*l = lag{height: c.visitor.Top(), since: now, slow: l.since != 0 && now.Sub(l.since) >= stubborn}
+	}
+	if !l.long(now) {
+		c.planUpkeep(l.since.Add(stubborn).Sub(now))
+	}
 }
 
 // redoSync runs another round for calls of Sync that something has held up after theirs. It may have done so for long,
@@ -33,15 +59,22 @@ func (c *Channel) redoSync() {
 }
 
 // upToDate reports whether keepers or neighbours keep the member so. The status goes by it.
-func (c *Channel) upToDate() bool {
-	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && c.diskFault() == nil && !c.rejudging() || c.assuredByNeighbours()
+func (c *Channel) upToDate() bool { return c.assuredByKeepers() || c.assuredByNeighbours() }
+
+func (c *Channel) assuredByKeepers() bool {
+	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && !c.rejudging() &&
+		c.phase() == phaseLive && !c.freshness.lag.long(c.now()) && c.unhindered()
+}
+
+// unhindered reports whether the disk works, and no message is missing or has long waited for another.
+func (c *Channel) unhindered() bool {
+	return c.diskFault() == nil && len(c.missing()) == 0 && !c.graph.HoldsBack(c.now().Add(-stubborn))
 }
 
 // assuredByNeighbours reports whether the member has been assured by its neighbours since it last lost touch, and knows of nothing
 // that it lacks beyond what is on its way.
 func (c *Channel) assuredByNeighbours() bool {
-	return c.syncer.Assured() && !c.catchingUp() && c.diskFault() == nil && len(c.missing()) == 0 &&
-		!c.graph.HoldsBack(c.now().Add(-stubborn)) && c.owned.UpToDate()
+	return c.syncer.Assured() && !c.catchingUp() && c.unhindered() && c.owned.UpToDate()
 }
 
 func (c *Channel) catchingUp() bool {
@@ -51,7 +84,7 @@ func (c *Channel) catchingUp() bool {
 // tellFreshness tells the app when upToDate has changed. While anything is parked, that takes a pass over all of it.
 func (c *Channel) tellFreshness() {
 	f := &c.freshness
-	if !f.outdated {
+	if c.measureLag(); !f.outdated {
 		c.redoSync()
 	}
 	if wait := f.lookedAt.Add(statusEvery).Sub(c.now()); wait > 0 && c.graph.Copies() > 0 {
