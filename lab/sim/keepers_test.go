@@ -33,12 +33,13 @@ func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		500193: "a keeper is wiped in the instant of its start",
-		510720: "a member from now finds its start, ends a Sync and is wiped within one window",
-		551415: "a keeper can pass a gap only on a link to a sibling that is full",
-		572944: "a second device is copied with open sends, which the first then loses and repeats",
-		105526: "a member from now inherits a late mark with its start",
-		400122: "there is no introducer, and every keeper that the pass names is replaced",
+		500193:   "a keeper is wiped in the instant of its start",
+		510720:   "a member from now finds its start, ends a Sync and is wiped within one window",
+		551415:   "a keeper can pass a gap only on a link to a sibling that is full",
+		572944:   "a second device is copied with open sends, which the first then loses and repeats",
+		105526:   "a member from now inherits a late mark with its start",
+		91000501: "a bundle that is to be deposited can be read once, but not twice",
+		400122:   "there is no introducer, and every keeper that the pass names is replaced",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %.300v", story, err)
