@@ -101,7 +101,7 @@ func (c *Channel) packDeposits() {
 	if c.packAt = now.Add(wait / 4); c.chain.Syncing(now) {
 		return
 	}
-	turn := 2 * wait * time.Duration((*pushed)(c).seatOf(c.node.Key()))
+	turn := 2 * wait * time.Duration(c.hosted.SeatOf(c.node.Key()))
 	var messages []*wire.Bundle
 	taken, bytes, cites := map[wire.ID]bool{}, 0, 0
 	unmet := func(id wire.ID) bool { return !taken[id] && !c.store.Has(id) }

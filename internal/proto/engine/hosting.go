@@ -1,22 +1,23 @@
 package engine
 
 import (
-	"slices"
-	"time"
-
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/hosted"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-// KeeperHost is a keeper's seats, as its visitors see them. It is called within the node's steps.
-type KeeperHost interface {
+// Keeper is the part of a node that keeps channels for a fleet. It is called within the node's steps.
+type Keeper interface {
+	Deadline() mono.Time
+	Tick(now mono.Time)
+	// Event sees each event as it happens. It may only read the node.
+	Event(Event)
 	List() *fleet.List
 	// Seat returns a channel and the view under which it stands at this moment, or a refusal.
 	Seat(id wire.ChannelID) (*Channel, fleet.View, fleet.Refusal)
@@ -29,21 +30,49 @@ type KeeperHost interface {
 	Request(r session.Request)
 }
 
-// HostVisits makes the node answer visitors.
-func (n *Node) HostVisits(host KeeperHost) {
-	if n.host = host; n.config.Gateway != nil {
+// keeperDials takes about a twentieth of a core.
+var keeperDials = flow.Limit{Rate: 100, Burst: 200}
+
+// Keep makes the node a keeper.
+func (n *Node) Keep(now mono.Time, k Keeper) {
+	n.now, n.keeper = now, k
+	if n.mesh.LimitDials(keeperDials); n.config.Gateway != nil {
 		n.pushSender = push.NewSender(n.config.Gateway, &n.jobs)
 	}
 	for _, c := range n.channels {
-		c.openPushing()
+		c.openHosted()
 	}
 	n.sessions().Handler = func(now mono.Time, r session.Request) {
 		if len(r.Body) == 0 || r.Body[0] < visit.FirstOtherKind {
 			visit.Serve(now, (*reception)(n), r)
 		} else if !r.Early {
-			host.Request(r)
+			k.Request(r)
 		}
 	}
+}
+
+func (n *Node) keeperDeadline() mono.Time {
+	if n.keeper == nil {
+		return mono.Never
+	}
+	return n.keeper.Deadline()
+}
+
+func (c *Channel) openHosted() {
+	if n := c.node; n.keeper != nil {
+		c.hosted = hosted.Open(hosted.Config{
+			ID: c.id, Secret: c.settings.Secret.Link(), Seats: n.keeper, Keeper: (*reception)(n), Calls: n.sessions(),
+			Wall: n.config.Wall, FS: n.config.FS, Commits: n.commits, Store: c.store, Guard: c.owned,
+		}, (*visited)(c), n.pushSender)
+	}
+}
+
+// Pushes counts a keeper's pushes by their outcome.
+func (n *Node) Pushes() (outcomes [push.Gone + 1]uint64) {
+	if n.pushSender != nil {
+		outcomes = n.pushSender.Outcomes
+	}
+	return outcomes
 }
 
 // SetKeeperUplink says how many Mbit/s a keeper can send, or with 0 that it is 1,000.
@@ -59,82 +88,36 @@ func (r *reception) Allowance() *visit.Allowance {
 	return &r.allowance
 }
 
-func (r *reception) List() *fleet.List { return r.host.List() }
+func (r *reception) List() *fleet.List { return r.keeper.List() }
 
-func (r *reception) Admit(ticket fleet.Ticket) fleet.Refusal { return r.host.AdmitTicket(ticket) }
+func (r *reception) Admit(ticket fleet.Ticket) fleet.Refusal { return r.keeper.AdmitTicket(ticket) }
 
 func (r *reception) Desk(id wire.ChannelID) (*visit.Desk, fleet.Refusal) {
-	c, _, refusal := r.host.Seat(id)
+	c, _, refusal := r.keeper.Seat(id)
 	if refusal != 0 {
 		return nil, refusal
 	}
-	if c.desk == nil {
-		c.desk = visit.NewDesk(r, (*visited)(c), c.settings.Secret.Link())
-	}
-	return c.desk, 0
+	return c.hosted.Desk(), 0
 }
 
-// servesVisitor reports whether a keeper tells a key anything of the channel, or takes anything from it.
-func (c *Channel) servesVisitor(key wire.Key) bool { return c.MayServe(key) }
-
-func (v *visited) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
-	c, view, refusal := v.node.host.Seat(v.id)
-	switch {
-	case refusal != 0:
-		return fleet.View{}, refusal
-	case c != (*Channel)(v) || c.cutting || !c.servesVisitor(visitor) && c.owned.AwaitsPass(visitor):
-		return fleet.View{}, fleet.Opening
-	case !c.servesVisitor(visitor):
-		return fleet.View{}, fleet.Barred
+func (v *visited) View() (fleet.View, fleet.Refusal) {
+	c, view, refusal := v.node.keeper.Seat(v.id)
+	if refusal == 0 && (c != (*Channel)(v) || c.cutting) {
+		refusal = fleet.Opening
 	}
-	return view, 0
+	return view, refusal
 }
 
-func (c *Channel) noteRecoverer(p *mesh.Peer, said *frame.Summary) {
-	if c.node.host == nil || !said.Flags.Has(frame.SummaryQuestion) && !said.Flags.Has(frame.SummaryAnswer) {
-		return
-	}
-	c.recoverers = slices.DeleteFunc(c.recoverers, func(other *mesh.Peer) bool { return other == p || !slices.Contains(c.peers(), other) })
-	if said.Flags.Has(frame.SummaryRecovering) {
-		c.recoverers = append(c.recoverers, p)
-	}
-}
+func (v *visited) Now() mono.Time { return v.node.now }
 
-// A channel streams once its log has grown streamCommits times within about streamMemory. One burst must not send all whom it wakes into the mesh.
-const streamCommits, streamMemory = 8, 2 * time.Second
+func (v *visited) Peers() []*mesh.Peer { return (*Channel)(v).peers() }
 
-// Summons calls nobody for a recovery in a crowd, which waits for no member in particular.
-func (v *visited) Summons() visit.Summons {
-	linked := func(p *mesh.Peer) bool { return slices.Contains((*Channel)(v).peers(), p) }
-	s := visit.Summons{All: !v.roll.IsCrowd() && slices.ContainsFunc(v.recoverers, linked), Holders: v.history.Sought(visit.MaxSought)}
-	s.Streams = v.election.Busy(v.node.now) && v.growth.Count(v.node.now, streamMemory) >= streamCommits
-	if slices.SortFunc(s.Holders, wire.ID.Compare); v.owned != nil {
-		s.Records = v.owned.Papers().Digest()
-	}
-	if v.StoresRecords() { // so that a visitor which has them asks until they are on disk
-		s.Records = ^s.Records
-	}
-	return s
-}
+func (v *visited) Crowd() bool { return v.roll.IsCrowd() }
 
-func (v *visited) StoresRecords() bool { return (*Channel)(v).rejudging() }
+func (v *visited) Busy() bool { return v.election.Busy(v.node.now) }
 
-func (v *visited) Void(id wire.ID) bool {
-	if v.owned == nil {
-		return false
-	}
-	b := v.Bundle(id)
-	return b != nil && b.Solo() && v.owned.Judge(policy.HeaderOf(&b.Messages[0])).Void
-}
+func (v *visited) Sought(most int) []wire.ID { return v.history.Sought(most) }
 
-func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.host.RefusesDeposit((*Channel)(v)) }
-
-func (v *visited) Heads() []wire.ID { return v.store.DurableHeads() }
-
-func (v *visited) Had(id wire.ID) bool { return (*logView)(v).Had(id) }
-
-func (v *visited) Syncing(id wire.ID) bool { return v.store.Unsynced(id) }
-
-func (v *visited) WholeFrom() uint64 { return v.store.WholeFrom() }
+func (v *visited) RefusesDeposit() fleet.Refusal { return v.node.keeper.RefusesDeposit((*Channel)(v)) }
 
 func (v *visited) Touch() { (*Channel)(v).touch() }

@@ -47,10 +47,7 @@ func (c *Channel) move(to frame.Move) error {
 	if err != nil {
 		return err
 	}
-	to.List = slices.Clone(names)
-	for _, addr := range addrs {
-		to.List = append(to.List, addr.String())
-	}
+	to.List = introducerTexts(addrs, names)
 	c.amend(func(s *Settings) { s.Introducers, s.IntroducerNames, s.Move = addrs, names, to })
 	c.invited = directory.List{}
 	c.useIntroducers()
@@ -61,3 +58,11 @@ func (c *Channel) move(to frame.Move) error {
 
 // Contacts returns the addresses of the keepers and of a few reachable members, for an invite.
 func (c *Channel) Contacts() []netip.AddrPort { return append(c.keeperAddrs(), c.group.Contacts()...) }
+
+func introducerTexts(addrs []netip.AddrPort, names []string) []string {
+	texts := slices.Clone(names)
+	for _, addr := range addrs {
+		texts = append(texts, addr.String())
+	}
+	return texts
+}

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -20,15 +19,6 @@ import (
 
 // This file has what package keeper needs of a node. It calls these while the node handles an input, so they take no time and send nothing.
 
-// Keeper is the part of a node that keeps channels for a fleet.
-type Keeper interface {
-	KeeperHost
-	// Event sees each event as it happens. It may only read the node.
-	Event(Event)
-	Deadline() mono.Time
-	Tick(now mono.Time)
-}
-
 // keptPart is what only a keeper's channel has.
 type keptPart struct {
 	// siblingsTop is the height up to which it logs past its quota.
@@ -36,23 +26,6 @@ type keptPart struct {
 	// resting is true while it seeks links to phones only.
 	seeksLinks, resting bool
 	restsSince          mono.Time
-}
-
-// keeperDials takes about a twentieth of a core.
-var keeperDials = flow.Limit{Rate: 100, Burst: 200}
-
-// Keep makes the node a keeper.
-func (n *Node) Keep(now mono.Time, k Keeper) {
-	n.now, n.keeper = now, k
-	n.mesh.LimitDials(keeperDials)
-	n.HostVisits(k)
-}
-
-func (n *Node) keeperDeadline() mono.Time {
-	if n.keeper == nil {
-		return mono.Never
-	}
-	return n.keeper.Deadline()
 }
 
 // Now returns the time of the input that is being handled.
@@ -83,12 +56,6 @@ func (n *Node) JoinAmongMany(settings Settings, done func(*Channel, error)) {
 // TakeFromSibling checks bundles, and delivers or parks them.
 func (c *Channel) TakeFromSibling(from wire.Key, raws [][]byte) {
 	(*visited)(c).Take(from, raws, func(mono.Time) {})
-}
-
-// ShowFleet tells the channel's roll and its neighbours of its list.
-func (c *Channel) ShowFleet() {
-	c.roll.SetFleet(c.now(), c.Fleet(), c.id)
-	c.tellFleet()
 }
 
 // linksToPhones reports whether a keeper has a neighbour that is no keeper. Its siblings get a deposit from its author, or else by a poll.

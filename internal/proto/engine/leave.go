@@ -52,7 +52,7 @@ func (c *Channel) AfterDeparture(done func(error)) (soon bool) {
 }
 
 // Owes reports whether the member has something that must reach a member that is staying, or the keepers, before it is deleted.
-func (c *Channel) Owes() bool { return !c.left && (!c.roll.Released() || c.subscribed()) }
+func (c *Channel) Owes() bool { return !c.left && (!c.roll.Released() || c.guest.Subscribed()) }
 
 // Unserved counts the known members that a leaver may be keeping its copy for, and those of them that a restore or another
 // folder at their address has replaced.

@@ -117,3 +117,6 @@ func (s *services) ReceiveFleet(from elect.Route, body []byte) {
 func (s *services) Fleet() *fleet.List { return (*Channel)(s).Fleet() }
 
 func (s *services) Rejudged() { (*Channel)(s).emit(Event{Kind: Rejudged}) }
+
+// rejudging reports whether records have come whose effect the app cannot read yet.
+func (c *Channel) rejudging() bool { return c.owned.Changing() }

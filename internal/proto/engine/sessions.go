@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/guest"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
@@ -16,18 +17,17 @@ import (
 // calling is a node's part in sessions. A node that has nothing to do with keepers has none.
 type calling struct {
 	endpoint   *session.Endpoint
-	host       KeeperHost   // nil but on a keeper
+	keeper     Keeper       // nil but on a keeper
 	pushSender *push.Sender // nil unless it also has a gateway
 	allowance  visit.Allowance
-	// relisting is the call for a newer list, or nil.
-	relisting *session.Call
+	lists      guest.Lists
 }
 
 // sessions returns the endpoint, and makes it at first use.
 func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
-			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.inquire, Lag: n.scheduler.Lag,
+			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag,
 			Send: func(to netip.AddrPort, packet []byte) {
 				n.mesh.SentTo(to)
 				n.config.Out.Packet(to, packet, nil)
@@ -55,8 +55,7 @@ func (n *Node) Called() []session.Server { return n.sessions().Called() }
 // hangUp ends the node's sessions, since it sleeps or may have another address.
 func (n *Node) hangUp(now mono.Time) {
 	if n.endpoint != nil {
-		n.endpoint.Cancel(n.relisting)
-		n.relisting = nil
+		n.lists.Cancel()
 		n.endpoint.HangUp(now)
 		n.endpoint.Dismiss()
 	}
@@ -73,4 +72,45 @@ func (n *Node) flushSessions() {
 	if n.endpoint != nil {
 		n.endpoint.Flush(n.now)
 	}
+}
+
+func (n *Node) sendInquiry(to netip.AddrPort, list *fleet.List, keeper wire.Key) {
+	if packet, err := (fleet.Inquiry{List: list.Number, Keeper: keeper}).Seal(list.Fleet, n.config.Rand); err == nil {
+		n.config.Out.Packet(to, packet, nil)
+	}
+}
+
+// receiveInquiry has a keeper name itself to a phone whose list is stale, and that phone fetch the new one.
+func (n *Node) receiveInquiry(from netip.AddrPort, packet []byte) {
+	if n.keeper != nil {
+		list := n.keeper.List()
+		if q, ok := fleet.OpenInquiry(list.Fleet, packet); ok && q.Keeper == (wire.Key{}) && q.List < list.Number {
+			n.sendInquiry(from, list, n.Key())
+		}
+	} else if !n.asleep {
+		n.lists.Receive(n.now, from, packet)
+	}
+}
+
+func (n *Node) keeperIsSilent(server session.Server) {
+	if n.keeper == nil { // a keeper's siblings bring it the list
+		n.lists.Silent(fleet.Keeper(server))
+	}
+}
+
+// phone is a node as its fleets' lists see it.
+type phone Node
+
+func (p *phone) Guests(yield func(*guest.Guest) bool) {
+	for _, c := range p.channels {
+		if !yield(c.guest) {
+			return
+		}
+	}
+}
+
+func (p *phone) Sessions() visit.Sessions { return (*Node)(p).sessions() }
+
+func (p *phone) Inquire(to netip.AddrPort, list *fleet.List) {
+	(*Node)(p).sendInquiry(to, list, wire.Key{})
 }

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"net/netip"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// This file gets a channel its fleet's list, from its settings or a neighbour, and passes it on.
+
+// Fleet returns the list of the channel's fleet, or nil.
+func (c *Channel) Fleet() *fleet.List {
+	switch {
+	case c.node.keeper != nil:
+		return c.node.keeper.List()
+	case c.visitor != nil:
+		return c.visitor.List()
+	}
+	return nil
+}
+
+// heraldWait is how long after its first sync a newcomer may still hear of the channel's fleet, through loss.
+const heraldWait = 3 * time.Second
+
+// ExpectsFleet returns 0 if the member has keepers or has no reason to expect any, and otherwise when to ask again.
+func (c *Channel) ExpectsFleet(now mono.Time) time.Duration {
+	switch {
+	case c.visitor != nil || !c.Awake():
+		return 0
+	case c.guest.FetchesList() || c.settings.Invited && c.settings.Joining:
+		return heraldWait
+	case c.settings.Invited && c.firstSyncAt != 0:
+		return max(0, c.firstSyncAt.Add(heraldWait).Sub(now))
+	}
+	return 0
+}
+
+// loadFleet takes the list in the settings. A node's channels mostly have the same, which is then checked once.
+func (c *Channel) loadFleet() {
+	if len(c.settings.Fleet.List) == 0 {
+		return
+	}
+	if list, err := fleet.ParseList(c.settings.Fleet.List); err == nil { // without it, the member learns it again from a neighbour
+		c.settings.Fleet.List = list.Raw
+		c.useFleet(list)
+	}
+}
+
+// learnFleet takes a list, if it is better than the one that the channel has.
+func (c *Channel) learnFleet(list *fleet.List) {
+	own := visit.EditionOf(c.Fleet())
+	if c.left || c.node.keeper != nil || !visit.EditionOf(list).Beats(own) {
+		return
+	}
+	if list.Fleet != own.Fleet {
+		c.guest.FleetReplaced()
+	}
+	c.amend(func(s *Settings) { s.Fleet.List = list.Raw })
+	c.useFleet(list)
+	c.emit(Event{Kind: StatusChanged})
+}
+
+func (c *Channel) useFleet(list *fleet.List) {
+	if c.visitor == nil {
+		c.visitor = visit.New((*services)(c).Calls(), (*visited)(c), list)
+	}
+	c.guest.RecallSaved(c.node.config.FS, c.id)
+	if c.visitor.SetList(c.now(), list); c.Awake() {
+		c.visitor.Wake(c.now())
+	}
+	c.owned.FleetChanged()
+	c.meetKeepers()
+	c.ShowFleet()
+}
+
+// tellFleet has the neighbours told that may lack the list.
+func (c *Channel) tellFleet() {
+	if c.Fleet() != nil && len(c.peers()) > 0 {
+		c.herald.Tell(c.now())
+		c.touch()
+	}
+}
+
+func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
+	if kind != frame.KindFleet || from.Peer == nil || from.Along {
+		return
+	}
+	r, own := wire.NewReader(body), visit.EditionOf(c.Fleet())
+	f := frame.ReadFleet(&r)
+	if r.Err() != nil || f.Number > 0 && !c.MayServe(f.Key) {
+		return
+	}
+	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)
+	if c.node.keeper == nil && len(f.Keepers) > 0 && (visit.Edition{Fleet: f.Key, Number: f.Number}).Beats(own) {
+		c.guest.FetchList(f)
+	}
+}
+
+// ShowFleet tells the channel's roll and its neighbours of its list.
+func (c *Channel) ShowFleet() {
+	c.roll.SetFleet(c.now(), c.Fleet(), c.id)
+	c.tellFleet()
+}
+
+// hasKeepers reports whether the channel has a fleet, or its app is attaching one.
+func (c *Channel) hasKeepers() bool { return c.Fleet() != nil || c.guest.Busy() }
+
+// meetKeepers makes a phone's keepers known to the mesh. An introducer names them too, so with one the phone dials a single
+// keeper, in case they use other introducers.
+func (c *Channel) meetKeepers() {
+	addrs := c.keeperAddrs()
+	if c.group.Reserve(addrs); len(c.Introducers()) > 0 {
+		addrs = addrs[c.group.Colour()%len(addrs):][:1]
+	}
+	c.group.AddSeeds(c.now(), mesh.Seeds{Members: addrs})
+}
+
+// dialKeepers makes them known to the mesh. They dial no phones, and may be the only members that are awake.
+func (c *Channel) dialKeepers() { c.group.AddSeeds(c.now(), mesh.Seeds{Members: c.keeperAddrs()}) }
+
+func (c *Channel) keeperAddrs() (addrs []netip.AddrPort) {
+	if list := c.Fleet(); list != nil {
+		for _, k := range list.Seats(c.id) {
+			addrs = append(addrs, k.Addr)
+		}
+	}
+	return addrs
+}

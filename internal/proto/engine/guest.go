@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/guest"
+	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// The errors of the calls in this file.
+var (
+	ErrOtherFleet = guest.ErrOtherFleet
+	ErrNoFleet    = guest.ErrNoFleet
+)
+
+// AttachFleet has a fleet keep the channel. It calls done once two keepers do and that is on disk, or with ErrOtherFleet or
+// a fleet.Refusal. It tries until then, or until stop is called. Done must not call the node.
+func (c *Channel) AttachFleet(now mono.Time, pass fleet.Pass, done func(error)) (stop func()) {
+	addrs, names := c.settings.Introducers, c.settings.IntroducerNames
+	if len(addrs)+len(names) == 0 {
+		addrs, names = c.node.Directory.Own()
+	}
+	c.node.now = now
+	stop, err := c.guest.Attach(pass, introducerTexts(addrs, names), done)
+	if err != nil {
+		done(err)
+		return func() {}
+	}
+	c.node.settle()
+	return stop
+}
+
+// Subscribe is [guest.Guest.Subscribe].
+func (c *Channel) Subscribe(now mono.Time, target push.Target, done func(error)) (stop func()) {
+	c.node.now = now
+	defer c.node.settle()
+	return c.guest.Subscribe(target, done)
+}
+
+// Kept reports whether two keepers are known to have a message.
+func (c *Channel) Kept(id wire.ID) bool { return c.guest.IsKept(id) }
+
+// AskKept has the keepers get a message of the log, whoever wrote it. The event Kept follows. The member's own need no such call.
+func (c *Channel) AskKept(now mono.Time, id wire.ID) {
+	if c.node.now = now; c.visitor != nil && c.Unconfirmed(id) == nil && c.guest.Inquire(id) {
+		c.visitor.Changed(now)
+		c.touch()
+		c.node.settle()
+	}
+}
+
+// Visits reports whether the member has keepers to visit.
+func (c *Channel) Visits() bool { return c.visitor != nil }
+
+// Pulling reports whether bundles are on their way from them.
+func (c *Channel) Pulling() bool { return c.visitor != nil && c.visitor.Pulling() }
+
+// Giving reports whether a Sync waits for bundles that are on their way to them.
+func (c *Channel) Giving() bool { return c.visitor != nil && c.visitor.Giving() }
+
+// FleetRefusal returns why the keepers refuse this member or its messages, or nil.
+func (c *Channel) FleetRefusal() error {
+	if c.visitor == nil || c.visitor.Refusal() == 0 {
+		return nil
+	}
+	return c.visitor.Refusal()
+}
+
+func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
+	// A crew packs what it is handed, and an author a burst. The keepers would spread each message once more, alone.
+	if messages = v.outbox.Unkept(bytes); v.held.HoldsForStart() {
+		return nil, false
+	} else if len(messages) > 0 {
+		return messages, len(v.Peers()) > 0 && (len(messages) > 1 || v.election.Working(v.Now()))
+	}
+	if b := v.guest.NextUnkept(); b != nil {
+		return []*wire.Bundle{b}, true
+	}
+	return nil, false
+}
+
+func (v *visited) Kept(b *wire.Bundle, from uint64) {
+	c := (*Channel)(v)
+	c.notePublished(b.Covers)
+	c.outbox.Kept(c.now(), b.ID, from)
+	c.guest.Kept(b, from)
+	c.emit(Event{Kind: Kept, ID: b.ID})
+}
+
+func (v *visited) Subscribed() bool { return v.guest.Subscribed() }
+
+func (v *visited) NewerList(at fleet.Keeper) { v.node.lists.Fetch(v.Now(), at) }
+
+func (s *services) Awake() bool { return (*Channel)(s).Awake() }
+
+func (s *services) Calls() visit.Config {
+	return visit.Config{Secret: s.settings.Secret.Link(), Self: s.node.Key(), Sessions: s.node.sessions(), Touch: s.Touch}
+}
+
+func (s *services) Visitor() *visit.Visitor { return s.visitor }
+
+func (s *services) LearnFleet(list *fleet.List) { (*Channel)(s).learnFleet(list) }
+
+func (s *services) AfterCommit(done func(error)) { s.writer.After(forApp(done)) }
+
+func (s *services) Bundle(id wire.ID) *wire.Bundle { return (*visited)(s).Bundle(id) }

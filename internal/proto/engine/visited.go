@@ -1,0 +1,159 @@
+package engine
+
+import (
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// visited is a channel as both ends of a visit see it.
+type visited Channel
+
+func (v *visited) Bundle(id wire.ID) *wire.Bundle {
+	c := (*Channel)(v)
+	if b, saved := c.outbox.Find(id); saved {
+		return b
+	}
+	b := c.servable(id)
+	if b == nil && len(c.store.Damaged()) > 0 { // reading it may have shown damage
+		c.planUpkeep(0)
+	}
+	return b
+}
+
+// List may leave some out after a failed read. Those are then asked for by name.
+func (v *visited) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
+	ids, _ := v.store.List(from, below, into)
+	return ids
+}
+
+func (v *visited) Top() uint64 { return (*member)(v).Top() }
+
+func (v *visited) Heads() []wire.ID { return v.store.DurableHeads() }
+
+func (v *visited) Holds(id wire.ID) bool { return (*Channel)(v).holds(id) }
+
+func (v *visited) Gaps() []wire.ID { return v.graph.Gaps() }
+
+func (v *visited) Settled(id wire.ID) bool { return (*member)(v).Settled(id) }
+
+func (v *visited) FetchFrom() uint64 { return v.store.FetchFrom() }
+
+// Fetches leaves a catch-up to the neighbours once they are at it.
+func (v *visited) Fetches() bool {
+	c := (*Channel)(v)
+	return !c.choosingStart() && c.diskFault() == nil && (!c.fruitful() || c.fetcher.Behind() == 0)
+}
+
+func (v *visited) Papers() visit.Papers {
+	if v.owned == nil {
+		return nil
+	}
+	return v.owned.Papers()
+}
+
+func (v *visited) StoresRecords() bool { return v.owned.Changing() }
+
+func (v *visited) Bytes() int64 { return v.store.LogBytes() }
+
+func (v *visited) Serves(key wire.Key) bool { return !v.cutting && (*Channel)(v).MayServe(key) }
+
+// Spare leaves half the uplink to the mesh.
+func (v *visited) Spare() visit.Spare {
+	uplink := v.queue.Uplink()
+	switch {
+	case uplink.Metered || v.group.Symmetric() || v.settings.Departing:
+		return visit.Spare{}
+	case !v.onVisit:
+		uplink.Rate /= 2
+	}
+	return visit.Spare{Rate: uplink.Rate, Public: v.group.Public(), Relays: !v.onVisit}
+}
+
+func (v *visited) Invite(visitor netip.AddrPort, rate float64) {
+	n := v.node
+	find := func(id wire.ChannelID) *visit.Visitor {
+		if c := n.Channel(id); c != nil {
+			return c.visitor
+		}
+		return nil
+	}
+	n.sessions().Handler = func(now mono.Time, r session.Request) { visit.Help(now, find, r) }
+	n.sessions().Invite(n.now, visitor, rate)
+}
+
+func (v *visited) Take(from wire.Key, raws [][]byte, done func(mono.Time)) {
+	c := (*Channel)(v)
+	c.verify(raws, func(now mono.Time, bundles []*wire.Bundle) {
+		for _, b := range bundles {
+			c.arrivedByVisit(from, b)
+		}
+		done(now)
+	})
+}
+
+// verify passes on the genuine bundles that the member lacks.
+func (c *Channel) verify(raws [][]byte, done func(mono.Time, []*wire.Bundle)) {
+	codec := c.node.config.Codec
+	var bundles []*wire.Bundle
+	for _, raw := range raws {
+		if b, err := codec.Parse(c.id, raw); err != nil {
+			c.counters.Rejected++
+		} else if !c.holds(b.ID) || c.damaged(b.ID) {
+			bundles = append(bundles, b)
+		}
+	}
+	if c.touch(); len(bundles) == 0 {
+		done(c.now(), nil)
+		return
+	}
+	parsed := len(bundles)
+	c.node.jobs.Start(offload.Job{
+		Run: func() { bundles = slices.DeleteFunc(bundles, func(b *wire.Bundle) bool { return !codec.Verify(b) }) },
+		Done: func(now mono.Time) {
+			if c.left {
+				return
+			}
+			c.touch()
+			c.counters.Rejected += uint64(parsed - len(bundles))
+			done(now, bundles)
+		},
+	})
+}
+
+// arrivedByVisit is arrived for a bundle that has come by no link. A keeper spreads what its visitors have written.
+func (c *Channel) arrivedByVisit(from wire.Key, b *wire.Bundle) {
+	if c.cutting || c.choosingStart() {
+		return
+	}
+	now, firstHand := c.now(), from == b.Publisher && c.hosted != nil && c.hosted.Visited()
+	c.noticeOwn(b)
+	c.keys.Arrived(b)
+	switch {
+	case c.precedesStart(b):
+	case !c.owned.Accepts(b, nil):
+	case c.damaged(b.ID):
+		c.mender.Mend(c.now(), b)
+	case c.holds(b.ID):
+	case len(c.settings.Format1Heads) > 0 && c.store.Doubts(b):
+		c.stay()
+	case firstHand && c.authors.Over(now, b):
+		c.counters.Throttled++
+	default:
+		c.store.RecogniseOmitted(b)
+		c.fetcher.Drop(b.ID)
+		c.retryLaterIf(c.graph.Add(b, causal.Origin{Source: causal.Own, At: now, History: !firstHand}))
+		if firstHand && c.store.Has(b.ID) {
+			if c.authors.Charge(now, b); c.linksToPhones() {
+				c.spreader.Publish(now, b)
+				c.noteActivity(b)
+			}
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package guest
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// Node is what Lists needs of a phone.
+type Node interface {
+	// Guests yields those of its channels.
+	Guests(yield func(*Guest) bool)
+	Sessions() visit.Sessions
+	// Inquire asks whoever is at an address for a later list than that.
+	Inquire(to netip.AddrPort, list *fleet.List)
+}
+
+// Lists gets a phone its fleets' newest lists, once for all its channels.
+type Lists struct {
+	Node Node
+	Rand *rand.Rand
+	// fetching is the call for a newer one, or nil.
+	fetching *session.Call
+}
+
+// all returns those that the node's channels and their errands go by.
+func (l *Lists) all() (lists []*fleet.List) {
+	add := func(list *fleet.List) {
+		if list != nil && !slices.ContainsFunc(lists, func(other *fleet.List) bool { return visit.EditionOf(other) == visit.EditionOf(list) }) {
+			lists = append(lists, list)
+		}
+	}
+	for g := range l.Node.Guests {
+		add(g.member.Fleet())
+		for _, e := range g.errands {
+			add(e.List())
+		}
+	}
+	return lists
+}
+
+// Silent follows a hello that a keeper has left unanswered, perhaps because it is gone. It asks for a later list at that
+// address, where there may be a successor, and at a random one of each list of that fleet.
+func (l *Lists) Silent(keeper fleet.Keeper) {
+	lists := l.all()
+	for _, stale := range lists {
+		if !slices.Contains(stale.Keepers, keeper) {
+			continue
+		}
+		l.Node.Inquire(keeper.Addr, stale)
+		for _, list := range lists {
+			if other := list.Keepers[l.Rand.IntN(len(list.Keepers))]; list.Fleet == stale.Fleet && other.Addr != keeper.Addr {
+				l.Node.Inquire(other.Addr, stale)
+			}
+		}
+	}
+}
+
+// Receive takes a packet that may answer such an inquiry.
+func (l *Lists) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
+	for _, list := range l.all() {
+		asked := slices.ContainsFunc(list.Keepers, func(k fleet.Keeper) bool { return k.Addr == from })
+		if q, ok := fleet.OpenInquiry(list.Fleet, packet); ok && asked && q.Keeper != (wire.Key{}) {
+			l.Fetch(now, fleet.Keeper{Key: q.Keeper, Addr: from})
+		}
+	}
+}
+
+// Fetch gets a keeper's list, for all that go by an earlier one.
+func (l *Lists) Fetch(now mono.Time, at fleet.Keeper) {
+	sessions := l.Node.Sessions()
+	if l.fetching != nil && !sessions.Failing(l.fetching.To) {
+		return
+	}
+	l.Cancel()
+	l.fetching = visit.FetchList(now, sessions, at, func(now mono.Time, list *fleet.List) {
+		if l.fetching = nil; list == nil {
+			return
+		}
+		for g := range l.Node.Guests {
+			if visit.EditionOf(g.member.Fleet()).Fleet == list.Fleet {
+				g.member.LearnFleet(list)
+			}
+			for _, e := range g.errands {
+				e.Follow(now, list)
+			}
+		}
+	})
+}
+
+// Cancel ends that call.
+func (l *Lists) Cancel() {
+	l.Node.Sessions().Cancel(l.fetching)
+	l.fetching = nil
+}

@@ -1,0 +1,167 @@
+// Package hosted is what a keeper adds to a channel: the desk that its visitors come to, and their pushes.
+// Package keeper decides which channels it has.
+package hosted
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/owned"
+	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A channel streams once its log has grown streamCommits times within about streamMemory. One burst must not send all whom it wakes into the mesh.
+const streamCommits, streamMemory = 8, 2 * time.Second
+
+// Seats is the keeper's place in its fleet.
+type Seats interface {
+	List() *fleet.List
+	// Acts reports whether no sibling in an earlier seat is alive.
+	Acts(id wire.ChannelID) bool
+}
+
+// Member is the keeper as a member of the channel.
+type Member interface {
+	visit.Log
+	// Now returns the time of the input that is being handled, and Touch has Deadline looked at after that.
+	Now() mono.Time
+	Touch()
+	Peers() []*mesh.Peer
+	// View returns that under which the log stands at this moment, or why nobody is served.
+	View() (fleet.View, fleet.Refusal)
+	// Crowd reports whether the members are too many to know each, and Busy whether their messages go through a crew.
+	Crowd() bool
+	Busy() bool
+	// Sought returns up to so many IDs that are being searched for.
+	Sought(most int) []wire.ID
+	// TakeDeposit and RefusesDeposit are those of a visit.Shelf.
+	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
+	RefusesDeposit() fleet.Refusal
+}
+
+// Config is what a Channel works with.
+type Config struct {
+	ID      wire.ChannelID
+	Secret  wire.Secret
+	Seats   Seats
+	Keeper  visit.Keeper
+	Calls   visit.Sessions
+	Wall    func() time.Time
+	FS      disk.FS
+	Commits *commits.Pipeline
+	Store   *store.Store
+	Guard   *owned.Guard
+}
+
+// Channel is one that a keeper has.
+type Channel struct {
+	config Config
+	member Member
+	closed bool
+
+	desk   *visit.Desk // nil until a visitor has come
+	growth flow.Meter
+	// recoverers holds the neighbours that last said that they are recovering.
+	recoverers []*mesh.Peer
+
+	pusher *push.Pusher // nil without a gateway
+	// filed is the size of the files of the subscriptions.
+	filed int64
+}
+
+// Open returns one. With a sender it reads the channel's subscriptions, and pushes.
+func Open(config Config, member Member, sender *push.Sender) *Channel {
+	c := &Channel{config: config, member: member}
+	if sender != nil {
+		c.pusher = push.New(member.Now(), pushed{c}, sender, folder.LoadSubscriptions(config.FS, config.ID))
+		member.Touch()
+	}
+	return c
+}
+
+// Desk returns that for a visitor.
+func (c *Channel) Desk() *visit.Desk {
+	if c.desk == nil {
+		c.desk = visit.NewDesk(c.config.Keeper, shelf{c.member, c}, c.config.Secret)
+	}
+	return c.desk
+}
+
+// Visited reports whether one has come.
+func (c *Channel) Visited() bool { return c.desk != nil }
+
+// SeatOf returns a keeper's place among the channel's, or -1.
+func (c *Channel) SeatOf(key wire.Key) int {
+	seats := c.config.Seats.List().Seats(c.config.ID)
+	return slices.IndexFunc(seats[:], func(k fleet.Keeper) bool { return k.Key == key })
+}
+
+// Heard takes a neighbour's summary.
+func (c *Channel) Heard(p *mesh.Peer, said *frame.Summary) {
+	if !said.Flags.Has(frame.SummaryQuestion) && !said.Flags.Has(frame.SummaryAnswer) {
+		return
+	}
+	c.recoverers = slices.DeleteFunc(c.recoverers, func(other *mesh.Peer) bool { return other == p || !c.linked(other) })
+	if said.Flags.Has(frame.SummaryRecovering) {
+		c.recoverers = append(c.recoverers, p)
+	}
+}
+
+func (c *Channel) linked(p *mesh.Peer) bool { return slices.Contains(c.member.Peers(), p) }
+
+// Deadline returns when one of the two ticks is next due.
+func (c *Channel) Deadline() mono.Time {
+	due := mono.Never
+	if c.desk != nil {
+		due = c.desk.Deadline()
+	}
+	if c.pusher != nil {
+		due = min(due, c.pusher.Deadline())
+	}
+	return due
+}
+
+// TickDesk answers the visitors that wait, as far as it can.
+func (c *Channel) TickDesk(now mono.Time) {
+	if c.desk != nil && c.desk.Deadline() <= now {
+		c.desk.Tick(now)
+	} else if c.desk != nil {
+		c.desk.TellWatchers(now)
+	}
+}
+
+// TickPushes makes those that are due.
+func (c *Channel) TickPushes(now mono.Time) {
+	if c.pusher != nil && c.pusher.Deadline() <= now {
+		c.pusher.Tick(now)
+	}
+}
+
+// Committed notes that more of the log is on disk.
+func (c *Channel) Committed(now mono.Time) {
+	if c.desk != nil {
+		c.growth.Add(now, streamMemory, 1)
+		c.desk.Tick(now)
+	}
+	if c.pusher != nil {
+		c.pusher.Tick(now)
+	}
+}
+
+// Close ends the pushes.
+func (c *Channel) Close() {
+	if c.closed = true; c.pusher != nil {
+		c.pusher.Close()
+	}
+}

@@ -1,0 +1,83 @@
+package hosted
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// shelf is a channel as its desk sees it.
+type shelf struct {
+	Member
+	*Channel
+}
+
+func (s shelf) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
+	switch view, refusal := s.View(); {
+	case refusal != 0:
+		return fleet.View{}, refusal
+	case s.config.Guard.MayServe(visitor):
+		return view, 0
+	case s.config.Guard.AwaitsPass(visitor):
+		return fleet.View{}, fleet.Opening
+	}
+	return fleet.View{}, fleet.Barred
+}
+
+// Summons calls nobody for a recovery in a crowd, which waits for no member in particular.
+func (s shelf) Summons() visit.Summons {
+	summons := visit.Summons{All: !s.Crowd() && slices.ContainsFunc(s.recoverers, s.linked), Holders: s.Sought(visit.MaxSought)}
+	summons.Streams = s.Busy() && s.growth.Count(s.Now(), streamMemory) >= streamCommits
+	if slices.SortFunc(summons.Holders, wire.ID.Compare); s.config.Guard != nil {
+		summons.Records = s.config.Guard.Papers().Digest()
+	}
+	if s.StoresRecords() { // so that a visitor which has them asks until they are on disk
+		summons.Records = ^summons.Records
+	}
+	return summons
+}
+
+func (s shelf) Void(id wire.ID) bool {
+	if s.config.Guard == nil {
+		return false
+	}
+	b := s.Bundle(id)
+	return b != nil && b.Solo() && s.config.Guard.Judge(policy.HeaderOf(&b.Messages[0])).Void
+}
+
+func (s shelf) Had(id wire.ID) bool { return s.config.Store.Had(id) && !s.config.Store.Unsettled() }
+
+func (s shelf) Syncing(id wire.ID) bool { return s.config.Store.Unsynced(id) }
+
+func (s shelf) WholeFrom() uint64 { return s.config.Store.WholeFrom() }
+
+func (s shelf) Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal, uint64)) {
+	if s.pusher == nil {
+		done(fleet.BadEndpoint, 0)
+		return
+	}
+	s.pusher.Subscribe(s.Now(), device, subscription, done)
+}
+
+func (s shelf) Looks(device wire.Key) {
+	if s.pusher != nil {
+		s.pusher.Looks(device)
+	}
+}
+
+func (s shelf) Watches(device wire.Key, present func() bool) {
+	if s.pusher != nil {
+		s.pusher.Watches(device, present)
+	}
+}
+
+func (s shelf) Confer(from wire.Key, question []byte) []byte {
+	seat := s.SeatOf(from)
+	if s.pusher == nil || seat < 0 {
+		return nil
+	}
+	return s.pusher.Confer(s.Now(), seat, question)
+}
