@@ -262,3 +262,25 @@ func TestAnErasedMessageIsFetchedAgainOnceItsRecordsHaveCome(t *testing.T) {
 		bob.phone.Sleep(w.now)
 	}
 }
+
+func TestAVisitorHandsOverItsSecondJoin(t *testing.T) {
+	w := newOwnedWorld(t)
+	second := *w.ownership
+	second.Seed = [32]byte{2}
+	invite := wire.KeyOf(ed25519.NewKeyFromSeed(second.Seed[:]))
+	w.mod.Moderate(w.now, nil, func(s policy.Signer) ([]record.Draft, error) { return s.Invite(invite, record.Reader) }, func(err error) { must(0, err) })
+	w.run(2 * time.Second)
+	second.Grants = must(w.mod.Policy()).Grants(invite)
+	readers := w
+	readers.ownership = &second
+	bob := readers.sleeper()
+
+	bob.phone.Join(w.now, engine.Settings{Secret: w.ownership.Secret(), Owned: w.ownership}, func(c *engine.Channel, err error) { must(c, err) })
+	w.run(time.Second)
+	bob.visit()
+	for i, k := range w.keepers {
+		if role, _ := must(k.Channel(bob.ID()).Policy()).Role(bob.phone.Key()); role != record.Writer {
+			t.Errorf("at keeper %d Bob has the role %v", i, role)
+		}
+	}
+}

@@ -62,6 +62,14 @@ func (e *Exchange) Question(compare bool) []byte {
 	return b
 }
 
+// Credentials returns the member's own papers as an answer, if a keeper could serve it without having seen its latest join.
+func (e *Exchange) Credentials() []byte {
+	if !e.State.Rejoined(e.Self) {
+		return nil
+	}
+	return e.Answer(append([]byte{0, 1, byte(frame.ScopePapers)}, e.Self[:]...))
+}
+
 // Answer answers the question of a key that has a role.
 func (e *Exchange) Answer(question []byte) []byte {
 	r, b := wire.NewReader(question), binary.BigEndian.AppendUint64([]byte{1}, e.Digest())

@@ -207,5 +207,11 @@ func (s *State) Admits(key wire.Key) bool {
 // Knows reports whether any record is about a key.
 func (s *State) Knows(key wire.Key) bool { return len(s.about[key])+len(s.joins.of(key)) > 0 }
 
+// Rejoined reports whether a key has a join beside another record.
+func (s *State) Rejoined(key wire.Key) bool {
+	joins := len(s.joins.of(key))
+	return joins > 0 && joins+len(s.about[key]) > 1
+}
+
 // Bars reports whether a key is known and has no role.
 func (s *State) Bars(key wire.Key) bool { return s.Knows(key) && !s.Admits(key) }

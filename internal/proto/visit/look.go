@@ -115,7 +115,7 @@ func (v *Visitor) endLooks(now mono.Time) {
 				*heads = (*heads)[:len(*heads)-1]
 			}
 		}
-		a, b, ok := r.agreed(func(seat int) bool { return len(r.heads[seat]) == 0 && r.records[seat] == 0 })
+		a, b, ok := r.agreed(func(seat int) bool { return len(r.heads[seat]) == 0 && r.records[seat] == 0 && v.showing[seat] == nil })
 		if !ok {
 			continue
 		}

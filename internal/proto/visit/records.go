@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -19,6 +20,7 @@ const storingPause = 20 * time.Millisecond
 // Papers is a member's records. A papers.Exchange implements it.
 type Papers interface {
 	Digest() uint64
+	Credentials() []byte
 	Question(compare bool) []byte
 	Answer(question []byte) []byte
 	TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64)
@@ -39,6 +41,9 @@ type recording struct {
 	counterSeat int
 	// inVain counts the last answers that brought nothing.
 	inVain int
+	// shown is the credentials that were sent to the keepers. A look waits for the calls in showing.
+	shown   []byte
+	showing [fleet.Seats]*session.Call
 }
 
 func (v *Visitor) allRecords() []*records {
@@ -68,7 +73,22 @@ func (v *Visitor) differing(own uint64) (seat int, digest uint64) {
 
 func (v *Visitor) stopRecording() {
 	v.Sessions.Cancel(v.question)
+	for _, call := range v.showing {
+		v.Sessions.Cancel(call)
+	}
 	v.recording = recording{}
+}
+
+// show hands the member's credentials to each keeper once in a wake, since digests leave out joins.
+func (v *Visitor) show(now mono.Time, credentials []byte) {
+	if bytes.Equal(credentials, v.shown) {
+		return
+	}
+	v.shown = credentials
+	for seat, call := range v.showing {
+		v.Sessions.Cancel(call)
+		v.showing[seat] = v.ask(now, seat, kindRecords, appendSized([]byte{0}, credentials), func(mono.Time, standing, *wire.Reader) { v.showing[seat] = nil })
+	}
 }
 
 func (v *Visitor) tickRecords(now mono.Time) {
@@ -76,6 +96,7 @@ func (v *Visitor) tickRecords(now mono.Time) {
 	if papers == nil {
 		return
 	}
+	v.show(now, papers.Credentials())
 	if v.own != 0 && v.own != papers.Digest() && v.current { // the app has signed one
 		v.want(now)
 	}
