@@ -28,6 +28,7 @@ type swarmFlags struct {
 	seed                 int64
 	scale                float64
 	together, noCarriers bool
+	keeperMbit           uint
 	profileDir           string
 }
 
@@ -36,6 +37,7 @@ func newSwarmFlags(synopsis string) *swarmFlags {
 	f.set.Int64Var(&f.seed, "seed", 0, "use this seed instead of the file's")
 	f.set.Float64Var(&f.scale, "scale", 1, "run this `share` of the scenario's people")
 	f.set.BoolVar(&f.together, "together", false, "run all phones in one process, sharing signature checks")
+	f.set.UintVar(&f.keeperMbit, "keeper-uplink", 1000, "with --together, the `Mbit/s` that a keeper's machine can send")
 	f.set.BoolVar(&f.noCarriers, "no-carriers", false, "have every author publish its own messages")
 	f.set.StringVar(&f.profileDir, "profile-dir", "", "write a CPU profile of each process into this `folder`")
 	return f
@@ -64,7 +66,7 @@ func (f *swarmFlags) config(args []string) (c swarm.Config, err error) {
 	c.Scenario = c.Scenario.Scale(f.scale)
 	c.ProfileDir = f.profileDir
 	if f.together {
-		c.System = swarm.Skein{NoCarriers: f.noCarriers, Codec: fixture.NewSharedCodec()}
+		c.System = swarm.Skein{NoCarriers: f.noCarriers, Codec: fixture.NewSharedCodec(), KeeperMbit: f.keeperMbit}
 		return c, nil
 	}
 	c.System = swarm.Skein{}

@@ -11,7 +11,7 @@ import (
 type class int
 
 const (
-	// ofFleet is a session with another keeper.
+	// ofFleet is a session or a link with another keeper.
 	ofFleet class = iota
 	ofVisit
 	opensVisit
@@ -113,6 +113,11 @@ func (q *queues) takeOf(c class) *packet {
 	return nil
 }
 
-func (q *queues) behind(c class) bool {
-	return len(q.byClass[c]) > 0 && time.Duration(q.waited[c].Load()) > longWait
+func (q *queues) wait(c class) time.Duration {
+	if len(q.byClass[c]) == 0 {
+		return 0
+	}
+	return time.Duration(q.waited[c].Load())
 }
+
+func (q *queues) behind(c class) bool { return q.wait(c) > longWait }

@@ -45,7 +45,7 @@ func Wrap(s Socket) *Conn {
 	return c
 }
 
-// SetFleet has the sessions with a list's keepers go first. If those failed, the keeper would soon count for nothing.
+// SetFleet has the sessions and links with a list's keepers go first. If those failed, the keeper would soon count for nothing.
 func (c *Conn) SetFleet(list *fleet.List) {
 	keepers := map[netip.AddrPort]bool{}
 	for _, k := range list.Keepers {
@@ -54,14 +54,16 @@ func (c *Conn) SetFleet(list *fleet.List) {
 	c.keepers.Store(&keepers)
 }
 
+func (c *Conn) isKeeper(addr netip.AddrPort) bool { return (*c.keepers.Load())[addr] }
+
 func (c *Conn) classOf(addr netip.AddrPort, data []byte) class {
 	switch {
 	case len(data) > 0 && link.Kind(data[0]) == link.KindHello:
 		return opensLink
+	case c.isKeeper(addr):
+		return ofFleet
 	case !session.Owns(data):
 		return ofLink
-	case (*c.keepers.Load())[addr]:
-		return ofFleet
 	case session.IsHello(data):
 		return opensVisit
 	}
@@ -83,9 +85,9 @@ func (c *Conn) receive() {
 	}
 }
 
-// admit opens nothing new while the answers to what is open cannot get out.
+// admit opens nothing new while the answers to what is open cannot get out, and no link to a phone while anything waits.
 func (c *Conn) admit(from netip.AddrPort, data []byte) {
-	if class := c.classOf(from, data); class == opensVisit && c.out.behind(ofVisit) || class == opensLink && c.out.behind(ofLink) {
+	if class := c.classOf(from, data); class == opensVisit && c.out.behind(ofVisit) || class == opensLink && c.Waited(0) > longWait/2 && !c.isKeeper(from) {
 		c.in.dropped.Add(1)
 	} else {
 		c.in.put(class, from, data)
@@ -130,12 +132,10 @@ func (c *Conn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	return len(data), nil
 }
 
-// Waited returns how long packets wait to be read, in the class that is furthest behind.
+// Waited returns how long packets wait to be read or sent, in the class that is furthest behind.
 func (c *Conn) Waited(time.Duration) (longest time.Duration) {
 	for class := range opensLink {
-		if c.in.behind(class) {
-			longest = max(longest, time.Duration(c.in.waited[class].Load()))
-		}
+		longest = max(longest, c.in.wait(class), c.out.wait(class))
 	}
 	return longest
 }
