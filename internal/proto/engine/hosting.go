@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -107,6 +109,8 @@ func (v *visited) View() (fleet.View, fleet.Refusal) {
 	}
 	return view, refusal
 }
+
+func (v *visited) Trip() time.Duration { return v.election.Trip() }
 
 func (v *visited) Now() mono.Time { return v.node.now }
 

@@ -90,7 +90,7 @@ func (c *Channel) visitingDeadline() mono.Time {
 	if c.visitor != nil {
 		due = min(due, c.visitor.Deadline())
 	}
-	if c.onVisit && !c.lingers() {
+	if c.onVisit && c.lag() == 0 {
 		due = min(due, c.wokeAt.Add(longestVisit))
 	}
 	return due
@@ -114,9 +114,10 @@ func (c *Channel) tickVisiting() {
 }
 
 func (c *Channel) tickVisitor(now mono.Time) {
+	c.visitor.Lag = c.lag()
 	if c.guest.TickSubscription(); c.onVisit {
 		for _, b := range slices.Collect(c.outbox.Unlogged) {
-			if !c.holds(b.ID) {
+			if !c.holds(b.ID) && !c.leavesToKeepers() {
 				c.publishSolo(b)
 			}
 		}
@@ -132,9 +133,12 @@ func (c *Channel) tickVisitor(now mono.Time) {
 		}
 	}
 	c.guest.TickKept()
-	prefersMesh := !c.lingers() && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Summoned())
+	// The mesh costs more packets than a visit, so a member that lags puts it off.
+	prefersMesh := c.lag() == 0 && (now.Sub(c.wokeAt) >= longestVisit || c.visitor.Stuck() || c.visitor.Summoned())
 	if c.onVisit && (prefersMesh || c.visitor.Needed() || c.needsMesh()) {
 		c.stay()
+	} else if c.meshed() {
+		c.retreat()
 	}
 }
 

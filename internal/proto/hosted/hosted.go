@@ -43,6 +43,8 @@ type Member interface {
 	// Crowd reports whether the members are too many to know each, and Busy whether their messages go through a crew.
 	Crowd() bool
 	Busy() bool
+	// Trip returns the usual round trip between members.
+	Trip() time.Duration
 	// Sought returns up to so many IDs that are being searched for.
 	Sought(most int) []wire.ID
 	// TakeDeposit and RefusesDeposit are those of a visit.Shelf.

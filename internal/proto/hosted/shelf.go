@@ -30,7 +30,8 @@ func (s shelf) Standing(visitor wire.Key) (fleet.View, fleet.Refusal) {
 // Summons calls nobody for a recovery in a crowd, which waits for no member in particular.
 func (s shelf) Summons() visit.Summons {
 	summons := visit.Summons{All: !s.Crowd() && slices.ContainsFunc(s.recoverers, s.linked), Holders: s.Sought(visit.MaxSought)}
-	summons.Streams = s.Busy() && s.growth.Count(s.Now(), streamMemory) >= streamCommits
+	jammed := s.Trip() > streamMemory/streamCommits // bundles are then rarer
+	summons.Streams = s.Busy() && (s.growth.Count(s.Now(), streamMemory) >= streamCommits || jammed)
 	if slices.SortFunc(summons.Holders, wire.ID.Compare); s.config.Guard != nil {
 		summons.Records = s.config.Guard.Papers().Digest()
 	}

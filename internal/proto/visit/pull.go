@@ -17,6 +17,8 @@ const (
 	firstDepth, deepening = 3, 8
 	// maxPulls is how many pages are on their way at once: enough to fill a line while one waits for a lost packet.
 	maxPulls = 6
+	// A helper's two pages take up to lagTrips round trips at the least window.
+	lagTrips = 60
 	// firstStride is how many heights a page spans until their size is known.
 	firstStride = 256
 )
@@ -79,7 +81,7 @@ func (v *Visitor) tickPull(now mono.Time) {
 		return
 	}
 	for _, p := range slices.Clone(v.pulls) {
-		if v.lost(p.source) || p.source.helper && now.Sub(p.askedAt) > slowHelper {
+		if v.lost(p.source) || p.source.helper && now.Sub(p.askedAt) > slowHelper+lagTrips*v.Lag {
 			v.Sessions.Cancel(p.call)
 			if v.endPull(p, p.span); p.source.helper {
 				v.dismiss(p.source)

@@ -18,6 +18,8 @@ import (
 // allowance says that it is busy, and introduces the visitor to awake members that have offered to help.
 
 const (
+	// A keeper is busy while its packets wait for over longWait.
+	longWait = 40 * time.Millisecond
 	// offerLife is how long a desk holds an offer that nobody needs.
 	offerLife = time.Minute
 	// It holds up to maxOffers while somebody has asked for help within that time, and otherwise spareOffers.
@@ -31,6 +33,25 @@ type Allowance struct {
 	// Unsent is the bytes that wait in its sessions. Over a second's worth show that it cannot send so much.
 	Unsent int
 	bucket flow.Bucket
+	// Until lateUntil, its packets have lately waited for its socket or its processor.
+	lateUntil mono.Time
+}
+
+// Waited says how long a packet has. Backlogs then make way, so that looks and deposits get through.
+func (a *Allowance) Waited(now mono.Time, waited time.Duration) {
+	if waited > longWait {
+		a.lateUntil = now.Add(shortRest)
+	}
+}
+
+// Seeds returns to how many relays of each colour the keeper can afford to send a stream: about a third of its uplink, and
+// few if it has lately been unable to keep up.
+func (a *Allowance) Seeds(now mono.Time) int {
+	const fewSeeds, mbitPerSeed, lateMemory = 8, 5, time.Minute
+	if a.lateUntil != 0 && now.Sub(a.lateUntil) < lateMemory {
+		return fewSeeds
+	}
+	return max(fewSeeds, int(cmp.Or(a.Mbit, 1000)/mbitPerSeed))
 }
 
 // limit gives bundles about a third of the uplink, and leaves the rest to the stream, to deposits and to loss.
@@ -71,7 +92,7 @@ func (d *Desk) busy(now mono.Time, urgent bool) bool {
 	if urgent {
 		reserve = 0
 	}
-	return d.sent.Left(now, a.ofChannel()) <= 0 && (a.bucket.Left(now, a.limit()) <= reserve || float64(a.Unsent) > a.limit().Rate)
+	return d.sent.Left(now, a.ofChannel()) <= 0 && (a.bucket.Left(now, a.limit()) <= reserve || float64(a.Unsent) > a.limit().Rate || now < a.lateUntil)
 }
 
 // spend takes nothing on credit from the allowance, or many light channels would starve a heavy one for long.

@@ -126,12 +126,17 @@ func (g *guest) callOn(now mono.Time, to fleet.Keeper, k kind, fields []byte, do
 // Visitor is one member's use of one channel's keepers. It starts asleep.
 type Visitor struct {
 	guest
+	// Lag is set by the owner to how late the node reads its packets.
+	Lag time.Duration
+
 	member Member
 	awake  bool
 	// summoned is true once a keeper has said, since the last wake, that the member is needed in the mesh.
 	summoned bool
 	// streams is that of the last summons.
 	streams bool
+	// calm is its opposite, once there has been one since the last wake.
+	calm bool
 	// abreast is true while it keeps up with such a channel, and its own messages are kept.
 	abreast bool
 	// urgent is true once the app has called Sync since the last sleep.
@@ -167,7 +172,8 @@ func (v *Visitor) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Visitor) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake, v.pressing, v.shunsFirst, v.summoned, v.streams, v.abreast = true, true, false, false, false, false
+		v.awake, v.pressing, v.shunsFirst = true, true, false
+		v.summoned, v.streams, v.calm, v.abreast = false, false, false, false
 		v.hangUp(now)
 		v.Changed(now)
 	}
@@ -231,8 +237,11 @@ func (v *Visitor) Stuck() bool {
 
 // Deposits reports whether enough keepers answer, and take messages.
 func (v *Visitor) Deposits() bool {
-	return v.deposit == nil || v.deposit.willing(&v.guest) >= fleet.Quorum
+	return (v.deposit == nil || v.deposit.willing(&v.guest) >= fleet.Quorum) && (len(v.rounds) == 0 || v.rounds[0].willing(&v.guest) >= fleet.Quorum)
 }
+
+// Calm reports whether a keeper has said that the channel is not busy.
+func (v *Visitor) Calm() bool { return v.calm }
 
 // Needed reports whether other members need this one in the mesh.
 func (v *Visitor) Needed() bool { return v.summoned }
@@ -241,7 +250,7 @@ func (v *Visitor) Needed() bool { return v.summoned }
 func (v *Visitor) Summoned() bool { return v.summoned || v.abreast }
 
 func (v *Visitor) heed(s Summons) {
-	v.streams = s.Streams
+	v.streams, v.calm = s.Streams, !s.Streams
 	v.summoned = v.summoned || s.All || slices.ContainsFunc(s.Holders, func(id wire.ID) bool { return v.member.Bundle(id) != nil })
 }
 
