@@ -3,6 +3,7 @@ package nodetest
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"kestrel.example/skein"
@@ -55,4 +56,13 @@ func (m *Member) SayTwice(holder *Member, text string) (first, repeat skein.ID) 
 	Check(holder.Resume())
 	held(repeat)
 	return first, repeat
+}
+
+// HearPosts waits for the first count messages that the member keeps and that are no repeats.
+func (m *Member) HearPosts(count int) (posts []skein.Message) {
+	m.t.Helper()
+	for heard := count; len(posts) < count; heard++ {
+		posts = slices.DeleteFunc(m.Hear(heard), func(message skein.Message) bool { return message.Repeat })
+	}
+	return posts
 }
