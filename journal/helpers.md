@@ -53,3 +53,18 @@ So a keeper now packs those messages itself, 100 ms after the seat before it. A 
 
 So this removes one source of heads, and does not cure the collapse. In the last row a phone cannot handle the mesh's packets at all. Holding its own messages back for its first second in the mesh gave 35,082, and was not kept.
 Not tried: leaving such a phone on its watch, which takes far fewer packets, for as long as the keepers are not busy.
+
+## Passes that deepened for nothing
+
+The models' p99.9 was about 5 s. Sorting the slow deliveries by phone showed single visitors that got next to nothing for up to 14 s, with five idle helpers each.
+
+A long look asks the keepers again, and hears of newer heads. The pass for those counted as a sign that the last had missed a branch, so it went eight times deeper.
+The third shunned helpers, and the fourth compared the whole log with busy keepers, a page every 1.5 s. The slower a catch-up, the surer this was to strike.
+A pass now deepens only if something is lacking that the last one should have brought.
+
+| 700 members, 35 Mbit/s a keeper, one keeper killed (simulated, seed 2) | Before | After |
+| --- | --- | --- |
+| Wait, p99 / p99.9 / worst, in ms | 610 / 5,784 / 13,769 | 479 / 1,176 / 2,577 |
+
+Five sixths of the waits that are still over 500 ms fall in a phone's first second after it has caught up. It then still lacks what was sent during its catch-up, and has no links yet.
+Joining the mesh earlier would hide that second, but would bring in members that are behind, and was not tried.

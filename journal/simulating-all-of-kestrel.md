@@ -50,12 +50,50 @@ The closed links were found by walking each phone with `reflect`, through the sp
 
 What is left is flat. No site has 9% of the heap, and no function 4% of the time.
 
-## At full size
+## The first try at full size
 
 `kestrel-asleep.toml` at b25df855, on seed 70913, with a limit of 90 GB: the warm-up took 15,200 CPU s, and had 60 GB live at most. A fortieth of it had
 predicted 12,000 s and 65 GB. Once all had joined, the run kept only about ten cores busy. I did not trace that, and suspect the introducers and keepers, which run while the phones wait.
 
 **It was stopped with no verdict,** 25 s after the sending, while the sleepers were still rising. By then it had taken 45 minutes on a shared machine, 41,000 CPU s, and 71 GB live.
-The sending had needed under 40 GB. The last seconds took 1,800 CPU s each, against about 130 while sending. Whether that is the collector near its limit, or a storm when 360,000 phones rejoin their meshes, is not known.
+The sending had needed under 40 GB. The last seconds took 1,800 CPU s each, against about 130 while sending. Whether that is the collector near its limit, or a storm when 360,000 phones rejoin their meshes, was not known.
 
-`kestrel.toml` was not run at full size. A fortieth of it, shortly before the last of these changes, predicts 41,000 CPU s and 82 GB live, so it probably still misses the aim.
+## Collector or storm?
+
+`--participants` misleads here. It keeps the largest channel's rate, so that all its sleepers wake to write, and it shrinks others under the 1,500 members from which links stand.
+So I took the scenario apart, with the keepers' bandwidth scaled too:
+
+- *The rest:* all but the largest channel, at 5,000 phones, and at 19,000 with three keepers.
+- *The stream:* that channel alone, at 1,600 members, with authors so uneven that a third of the phones are awake, and at 2,000 with fewer, longer messages.
+
+**None showed a storm.** All came to rest within 10 s of the last rise. The stream's phones sent no more packets while they rose than during the sending. In the rest,
+packets rise ninefold 20 s after the first rise, when visits end and phones join their meshes. That is the pace of the warm-up, and it is where the full run had stopped.
+
+**The collector reproduced it.** The rest at 5,000 has 600 MB live at its end. All rows simulate the same run:
+
+| Memory | Code | CPU s in all | In the last 5 simulated s |
+| --- | --- | --- | --- |
+| No limit | Old | 127 | 5.5 |
+| 720 MB | Old | 361 | 43 |
+| 790 MB, about the full run's ratio | Old | 346 | 50 |
+| 720 MB | With less garbage | Stopped at 331, 16 s before the end | |
+| `GOGC=20`, which took 756 MB | All changes below | 222 | 11 |
+| 790 MB, and garbage at most a sixth of that | All changes below | 190 | 15 |
+
+I had expected less garbage to be the cure, and it changed nothing. The collector was restless from 400 MB live, because 280 MB were holes. A roomy warm-up scatters what lasts
+over many spans, and Go counts their free slots against the limit, though it could fill them. With `GOGC=20` the warm-up leaves 33 MB of holes, not 168. So `skein-lab sim` now bounds garbage from the start.
+
+| Change | What it took before | After |
+| --- | --- | --- |
+| Sessions reuse their segments' buffers, and a page's packed bundles are not copied out | Three of a page's five copies: 27% of the stream's garbage at 2,000 | |
+| The journal's replay reuses its buffer | 25% of the rest's garbage while phones wake | |
+| A process parses a list of keepers once | 3% of the rest's heap | |
+| Decrypted texts are in a map, not in a table where they collide | 20% of the stream's garbage at 1,600, and less in a larger channel | |
+| A simulated record is its differences from another disk's, and an index's rows take fewer bytes | 7% of the rest's heap, and 560 MB of the stream's | 5%, and 400 MB with more of the backlog in |
+
+Together they take the stream at 1,600 from 83 to 49 GB of garbage, and from 1,800 to 1,450 MB live. The rest gains only 4% of its heap. Reports stayed byte for byte the same.
+
+Not built: links that stand only while a kept channel is busy. A member of 2,000 costs 61 ms to join and one of 1,000 under 10, and those channels have over a quarter of all phones.
+But standing links are what lets `peak-kept.toml` start from silence.
+
+The models also showed [a stall in the product](helpers.md#passes-that-deepened-for-nothing).
