@@ -114,6 +114,9 @@ func (e *Endpoint) Failing(server Server) bool {
 	return c != nil && (c.dial.failing || c.stalled)
 }
 
+// Trip returns the round trip that a caller last had, or 0.
+func (e *Endpoint) Trip() time.Duration { return e.trip }
+
 // Connected reports whether there is a session with a server.
 func (e *Endpoint) Connected(server Server) bool {
 	c := e.callers[server]

@@ -90,7 +90,7 @@ func (c *Channel) visitingDeadline() mono.Time {
 	if c.visitor != nil {
 		due = min(due, c.visitor.Deadline())
 	}
-	if c.onVisit && c.lag() == 0 {
+	if c.onVisit {
 		due = min(due, c.wokeAt.Add(longestVisit))
 	}
 	return due
@@ -114,7 +114,7 @@ func (c *Channel) tickVisiting() {
 }
 
 func (c *Channel) tickVisitor(now mono.Time) {
-	c.visitor.Lag = c.lag()
+	c.noteStrain()
 	if c.guest.TickSubscription(); c.onVisit {
 		for _, b := range slices.Collect(c.outbox.Unlogged) {
 			if !c.holds(b.ID) && !c.leavesToKeepers() {

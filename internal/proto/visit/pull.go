@@ -2,6 +2,7 @@ package visit
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -17,8 +18,8 @@ const (
 	firstDepth, deepening = 3, 8
 	// maxPulls is how many pages are on their way at once: enough to fill a line while one waits for a lost packet.
 	maxPulls = 6
-	// A helper's two pages take up to lagTrips round trips at the least window.
-	lagTrips = 60
+	// A round trip over usualTrip probably has a queue, and so the least window. A helper's two pages then take up to pageTrips.
+	usualTrip, pageTrips = 100 * time.Millisecond, 60
 	// firstStride is how many heights a page spans until their size is known.
 	firstStride = 256
 )
@@ -81,7 +82,7 @@ func (v *Visitor) tickPull(now mono.Time) {
 		return
 	}
 	for _, p := range slices.Clone(v.pulls) {
-		if v.lost(p.source) || p.source.helper && now.Sub(p.askedAt) > slowHelper+lagTrips*v.Lag {
+		if v.lost(p.source) || p.source.helper && now.Sub(p.askedAt) > slowHelper+pageTrips*max(0, v.Sessions.Trip()-usualTrip) {
 			v.Sessions.Cancel(p.call)
 			if v.endPull(p, p.span); p.source.helper {
 				v.dismiss(p.source)

@@ -75,6 +75,7 @@ type Sessions interface {
 	Failing(server session.Server) bool
 	Connected(server session.Server) bool
 	Held() int
+	Trip() time.Duration
 }
 
 // Config is all that a Visitor takes from its node.
@@ -126,9 +127,6 @@ func (g *guest) callOn(now mono.Time, to fleet.Keeper, k kind, fields []byte, do
 // Visitor is one member's use of one channel's keepers. It starts asleep.
 type Visitor struct {
 	guest
-	// Lag is set by the owner to how late the node reads its packets.
-	Lag time.Duration
-
 	member Member
 	awake  bool
 	// summoned is true once a keeper has said, since the last wake, that the member is needed in the mesh.
