@@ -18,6 +18,7 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
   wipe rollback replace resize    what else befalls keepers, one at a time
   quota     the fleet refuses new messages now and then       expire=BYTES  keepers trim       uplink=MBIT   so that members send backlogs
+  unlisted  the channel has no introducer, and phones join it through the keepers
   starve=N  for half the run, all nodes and keepers share one core with N busy loops
   patience=SECONDS (before an app gives up) servers=N phones=N rate=N secs=N loss=PERCENT trip=MS gap=SECONDS (between one node's faults) size=BYTES"""
 import contextlib, fcntl, os, pickle, re, struct, sys, zlib
@@ -626,7 +627,11 @@ def case(net: Net) -> tuple[bool, str]:
         where = "v4" if i < servers else homes[-1] if len(homes) < 30 else rng.choice(homes)
         apps.append(App(run, f"s{i}" if i < servers else f"p{i}", where, options, number("rate", 20) * share / sum(shares)).start())
     owner = {"owner_key": rng.randbytes(32).hex()} if "owned" in MODE else {}
-    run.invite, run.most = apps[0].create(name=NAME, introducers=[introducer.at4], **apps[0].options, **owner).invite(), len(apps) + 3
+    fleet = Fleet(run) if "keepers" in MODE else None
+    apps[0].create(name=NAME, introducers=[introducer.at4] * ("unlisted" not in MODE), **apps[0].options, **owner)
+    if fleet and "unlisted" in MODE:
+        apps[0].ok("PUT", "/fleet", {"fleet": fleet.text}, timeout=40)
+    run.invite, run.most = apps[0].invite(), len(apps) + 3
     for app in apps:
         app.enter()
     until(lambda: all(a.status()["neighbours"] for a in apps), 30, 1)
@@ -634,7 +639,6 @@ def case(net: Net) -> tuple[bool, str]:
         for app in apps[1:servers]:
             apps[0].ok("PUT", f"/members/{app.key}", {"role": "moderator", **owner})
             until(lambda: app.status()["role"] == "moderator", 30)
-    fleet = Fleet(run) if "keepers" in MODE else None
     run.record["began"] = now()
     for app in apps:
         run.add(app)
