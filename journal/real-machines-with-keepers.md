@@ -73,3 +73,12 @@ These runs took 123 core-hours.
 
 **The question:** does the seventh hold, now that a node [offers less work while it is short of CPU](short-of-cpu.md)? That cured 600 phones on one machine, but only a seventh gives keepers their full load. It needs run 6's 35 machines.
 If it holds, the three questions above get their 256 machines. A fourth needs 64 of them: how does this version compare with gossipsub at 2,000 members, which take a core for every three?
+
+| Run | Commit | Load | Result | Median / worst machine busy | Their packets late, ms |
+| --- | --- | --- | --- | --- | --- |
+| 10 | d7b265c | As run 6 | **Jammed:** 35 of 50 million pairs had not arrived, and 7,913 messages were unconfirmed. Nothing was called missing. A fifth to a third were kept, in every channel. | 76 / 87% | 74 / 5,327 |
+| 11 | d7b265c | The same with disks in memory, and a warm-up of 80 s | **The same,** and 3 pushes were not made | 87 / 96% | 37 / 5,406 |
+
+I had guessed at the disk, which 1,700 phones share. Run 11 refutes that. The keepers' machines were only 40% busy, but a keeper's profile had 186 s under its one mutex, in about 180 s of work.
+Half of that served the mesh: phones that gave up on a keeper dialled it as a neighbour, and each tick then scanned thousands of links.
+**The next question** is whether a keeper that caps its links, and sheds mesh work first, holds the seventh. One machine could not saturate a keeper.
