@@ -82,3 +82,7 @@ If it holds, the three questions above get their 256 machines. A fourth needs 64
 I had guessed at the disk, which 1,700 phones share. Run 11 refutes that. The keepers' machines were only 40% busy, but a keeper's profile had 186 s under its one mutex, in about 180 s of work.
 Half of that served the mesh: phones that gave up on a keeper dialled it as a neighbour, and each tick then scanned thousands of links.
 **The next question** is whether a keeper that caps its links, and sheds mesh work first, holds the seventh. One machine could not saturate a keeper.
+
+**Run 12, at 81893d5, held every promise** in 54 million deliveries, and every message was kept. It had a warm-up of 80 s, the file's `settle` of 180 s, and `--keeper-uplink 150`, which is about what these machines can send.
+The last delivery waited 96 s, for a sleeper. The busy channel had a median of 239 ms and a p99 of **1,520** (500), with its worst seconds while a keeper was dead.
+The median machine was 61% busy, and the worst took its packets 81 ms late. So the whole gets its 256 machines.
