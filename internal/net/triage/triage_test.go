@@ -114,6 +114,20 @@ func TestNoVisitBeginsWhileAnswersCannotGetOut(t *testing.T) {
 	})
 }
 
+func TestOnlyASiblingOpensALinkWhilePacketsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, c := start()
+		defer c.Close()
+		write(c, visit, 500)
+		time.Sleep(longWait * 3 / 4)
+		l.bring(phone, hello, hello)
+		l.bring(sibling, hello)
+		if unread, _ := c.Losses(); unread != 2 || read(c, 1)[0] != hello || c.Waited(0) < longWait/2 {
+			t.Errorf("%d were turned away, and packets wait for %v", unread, c.Waited(0))
+		}
+	})
+}
+
 func TestCloseSendsWhatWaitsWithVisitsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, c := start()
