@@ -18,3 +18,11 @@ The wait covers the member's own messages from before the call too, but not late
 `Sync` then succeeds all the same, since what it promises is what the log has. A deposit is at most 128 KiB, so a long outbox gets further at each visit.
 
 Two cases needed more. A keeper takes nothing from before its log begins, so its receipt says where that is. And in an owned channel it parks a message whose author's join it has missed, so the visitor then joins the mesh, where the keeper can ask for that.
+
+## History that has expired
+
+The tester then showed a third case. Keepers left trimmed heads out of their polls, since a sibling could never fetch them. So once a quiet channel's last message had expired, a keeper that refilled named no head.
+A member that had slept through it was synced with no gap, and one that had it now deposited it again, which was pushed as news.
+
+Now polls name those heads too, the answer to a want says that they have expired, and the keeper gives them up and goes on naming them. It thereby also says "trimmed" to a search, so a newcomer skips them by itself.
+Leaving them to the channel's own search would have needed no new field, but a link and a wait for each quiet channel at every refill. We did not build that.

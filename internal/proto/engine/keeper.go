@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
@@ -72,9 +73,29 @@ func (c *Channel) DiskBytes() int64 { return c.store.Bytes() + c.owned.Bytes() }
 // Had reports whether id has been in the log on disk, or was given up.
 func (c *Channel) Had(id wire.ID) bool { return !c.cutting && (c.log().Had(id) || c.store.GivenUp(id)) }
 
-// StoredHeads returns the heads of the log on disk, but for those that were trimmed.
+// StoredHeads returns the heads of the log on disk. A keeper's also has those that had expired at its siblings when it
+// refilled, or a member that has missed them would never be told.
 func (c *Channel) StoredHeads() []wire.ID {
-	return slices.DeleteFunc(slices.Clone(c.store.DurableHeads()), func(id wire.ID) bool { return c.trims() && c.store.Lookup(id) == store.Forgotten })
+	heads := c.store.DurableHeads()
+	for _, id := range c.store.Gaps() {
+		if c.node.keeper != nil && id.Height >= c.store.Top() && c.Expired(id) && !slices.Contains(heads, id) {
+			heads = slices.SortedFunc(slices.Values(append(slices.Clip(heads), id)), wire.ID.Compare)
+		}
+	}
+	return heads
+}
+
+// Expired reports whether retention has removed id, here or at a sibling.
+func (c *Channel) Expired(id wire.ID) bool {
+	return c.trims() && c.horizon.Stance(id, true, func() bool { return false }) == frame.Forgot
+}
+
+// TakeExpired gives up a head that has expired at a sibling.
+func (c *Channel) TakeExpired(id wire.ID) {
+	if !c.cutting && !c.holds(id) && !c.store.GivenUp(id) {
+		c.store.Waive(store.Waiver{Gaps: []wire.ID{id}, LateUnder: id.Height + 1})
+		c.touch()
+	}
 }
 
 // Bundle returns one that may be served, or nil.

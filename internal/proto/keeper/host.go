@@ -50,8 +50,17 @@ func (h *host) Want(id wire.ChannelID, heads []wire.ID) seat.Want {
 	return seat.Want{Channel: id, Above: top, IDs: lacking[:min(len(lacking), mostWanted)]}
 }
 
-// Supply gives nothing if that is more than it may, since none of the newest part could be delivered.
-func (h *host) Supply(w seat.Want, bytes int) (raws [][]byte) {
+func (h *host) Supply(w seat.Want, bytes int) (bundles [][]byte, expired []wire.ID) {
+	for _, id := range w.IDs {
+		if h.channels[w.Channel].Expired(id) {
+			expired = append(expired, id)
+		}
+	}
+	return h.bundlesFor(w, bytes), expired
+}
+
+// bundlesFor gives nothing if that is more than it may, since none of the newest part could be delivered.
+func (h *host) bundlesFor(w seat.Want, bytes int) (raws [][]byte) {
 	var bundles []*wire.Bundle
 	seen := map[wire.ID]bool{}
 	for queue := w.IDs; len(queue) > 0; queue = queue[1:] {
@@ -73,8 +82,11 @@ func (h *host) Supply(w seat.Want, bytes int) (raws [][]byte) {
 	return raws
 }
 
-func (h *host) Take(id wire.ChannelID, from wire.Key, bundles [][]byte) {
+func (h *host) Take(id wire.ChannelID, from wire.Key, bundles [][]byte, expired []wire.ID) {
 	h.channels[id].TakeFromSibling(from, bundles)
+	for _, head := range expired {
+		h.channels[id].TakeExpired(head)
+	}
 }
 
 // Fetch passes a missing ID that a linked sibling has delivered the heads without.

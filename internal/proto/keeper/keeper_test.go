@@ -243,3 +243,35 @@ func TestAChannelMovesToItsSecondPassOnceTheFirstIsRevoked(t *testing.T) {
 	}
 	ann.keep("after it")
 }
+
+func TestKeepersThatHaveRefilledStillNameHistoryThatHasExpired(t *testing.T) {
+	w := newWorld(t)
+	ann, bob := w.attached(1), w.attached(1)
+	w.run(15 * time.Second)
+	bob.phone.Sleep(w.now)
+	ann.keep("older news")
+	id := ann.keep("old news")
+	ann.phone.Sleep(w.now)
+	w.change(func(l *fleet.List) { l.Policy.RetainAge = 10 * time.Second })
+	w.run(time.Minute)
+	for _, k := range slices.Repeat(w.keepers, 2) {
+		k.wipe()
+		w.run(time.Second)
+		w.within(5*time.Second, "the refill", k.ready)
+	}
+	if ann.glance(); slices.ContainsFunc(w.keepers, func(k *node) bool { return k.Channel(ann.ID()).Bundle(id) != nil }) {
+		t.Error("a visitor has brought it back")
+	}
+	bob.phone.Wake(w.now)
+	ticket := bob.Sync(w.now)
+	w.within(2*time.Minute, "the report", func() bool { return slices.Contains(bob.Status().Missing, id) })
+	if bob.SyncedByKeepers(ticket) {
+		t.Error("Bob is synced without it")
+	}
+	must(0, bob.GiveUp(w.now))
+	w.within(5*time.Second, "the Sync", func() bool { return bob.SyncedByKeepers(ticket) })
+	cat := w.attached(1)
+	w.within(time.Minute, "a newcomer's start", func() bool { return cat.Status().Synced })
+	later := bob.keep("what did I miss?")
+	w.within(5*time.Second, "the next message", func() bool { return cat.Had(later) })
+}

@@ -121,7 +121,8 @@ func (s *Seats) unpack(p *peer, got parcel) {
 		s.host.Open(got.ticket)
 	} else if d := p.debts[got.channel]; d != nil && s.feed.has(got.channel) {
 		d.tries++
-		s.host.Take(got.channel, p.Key, got.bundles)
+		// A gap under the heads is left to the channel's own search.
+		s.host.Take(got.channel, p.Key, got.bundles, slices.DeleteFunc(got.expired, func(id wire.ID) bool { return !slices.Contains(d.heads, id) }))
 	}
 }
 
@@ -135,7 +136,8 @@ func (s *Seats) pack(p *peer, wants []Want) (parcels []parcel) {
 		case len(w.IDs) == 0:
 			parcels = append(parcels, parcel{channel: w.Channel, ticket: s.host.Ticket(w.Channel)})
 		default:
-			parcels = append(parcels, parcel{channel: w.Channel, bundles: s.host.Supply(w, shortBytes)})
+			bundles, expired := s.host.Supply(w, shortBytes)
+			parcels = append(parcels, parcel{channel: w.Channel, bundles: bundles, expired: expired})
 		}
 		room -= parcels[len(parcels)-1].size()
 	}

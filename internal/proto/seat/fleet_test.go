@@ -152,16 +152,16 @@ func (k *keeper) Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.I
 
 func (k *keeper) Want(channel wire.ChannelID, heads []wire.ID) Want { return Want{channel, 0, heads} }
 
-func (k *keeper) Supply(w Want, _ int) (bundles [][]byte) {
+func (k *keeper) Supply(w Want, _ int) (bundles [][]byte, _ []wire.ID) {
 	for _, id := range w.IDs {
 		if k.Has(w.Channel, id) && !k.w.long {
 			bundles = append(bundles, append(wire.AppendID(nil, id), make([]byte, 64)...))
 		}
 	}
-	return bundles
+	return bundles, nil
 }
 
-func (k *keeper) Take(channel wire.ChannelID, _ wire.Key, bundles [][]byte) {
+func (k *keeper) Take(channel wire.ChannelID, _ wire.Key, bundles [][]byte, _ []wire.ID) {
 	var ids []wire.ID
 	for _, raw := range bundles {
 		r := wire.NewReader(raw)

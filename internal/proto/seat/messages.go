@@ -67,10 +67,11 @@ type parcel struct {
 	channel wire.ChannelID
 	ticket  []byte
 	bundles [][]byte
+	expired []wire.ID
 }
 
 func (p parcel) size() int {
-	size := len(p.ticket)
+	size := len(p.ticket) + len(p.expired)*(wire.HashSize+4)
 	for _, raw := range p.bundles {
 		size += len(raw)
 	}
@@ -110,6 +111,7 @@ func (r report) append() []byte {
 		for _, raw := range p.bundles {
 			b = appendSized(b, raw)
 		}
+		b = wire.AppendIDs(b, p.expired)
 	}
 	return b
 }
@@ -130,6 +132,7 @@ func parseReport(data []byte) (_ report, ok bool) {
 		for range r.Count(r.Len() / len(wire.Signature{})) {
 			p.bundles = append(p.bundles, r.Sized())
 		}
+		p.expired = readIDs(&r)
 		got.parcels = append(got.parcels, p)
 	}
 	return got, r.Err() == nil

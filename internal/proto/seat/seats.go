@@ -35,10 +35,10 @@ type Host interface {
 	// Open starts to open a channel that a sibling has admitted.
 	Open(ticket []byte)
 	// Want returns what to ask for, so as to have those heads. Supply answers that at the sibling with at most about so
-	// many bytes of bundles, and Take takes them.
+	// many bytes of bundles, and the IDs that its retention has removed. Take takes both.
 	Want(channel wire.ChannelID, heads []wire.ID) Want
-	Supply(w Want, bytes int) [][]byte
-	Take(channel wire.ChannelID, from wire.Key, bundles [][]byte)
+	Supply(w Want, bytes int) (bundles [][]byte, expired []wire.ID)
+	Take(channel wire.ChannelID, from wire.Key, bundles [][]byte, expired []wire.ID)
 	// Fetch starts to get heads, and all that they follow, over a link of the channel's own.
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
 
