@@ -159,4 +159,17 @@ func TestANewcomersFirstCallsWaitUntilItKnowsTheKeepers(t *testing.T) {
 	Check(Join(t, p.Ann.Invite()).Subscribe(Context(t), Must(skein.NewPushKey().Subscription(gateway+"/cat"))))
 	dan := Join(t, p.Ann.Invite())
 	Check(dan.WaitKept(Context(t), Must(dan.Send(Context(t), "", []byte("hello")))))
+
+	invite := p.Ann.Invite()
+	p.Ann.Stop()
+	for _, k := range p.Keepers {
+		Check(k.Close())
+	}
+	eve := Join(t, invite)
+	id := Must(eve.Send(Context(t), "", []byte("anyone?")))
+	ctx, cancel := context.WithTimeout(Context(t), 100*time.Millisecond)
+	defer cancel()
+	if err := eve.WaitKept(ctx, id); !errors.Is(err, skein.ErrNoKeepers) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("with no keeper in reach: %v", err)
+	}
 }

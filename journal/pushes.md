@@ -61,7 +61,7 @@ A phone that sleeps before any keeper has its subscription still gets no push un
 
 ## Pushes to an old endpoint
 
-`Subscribe` returned once two keepers had it, and the third could be the one that pushes. Each row has a scripted test that failed before.
+`Subscribe` returned once two keepers had it, and the third could be the one that pushes. Each row has a scripted test that fails without its fix.
 
 | Fault | Now |
 | --- | --- |
@@ -69,6 +69,6 @@ A phone that sleeps before any keeper has its subscription still gets no push un
 | A reminder fell due before it had heard | `Subscribe` also waits for the first seat, for up to 3 s, unless that is failing |
 | A keeper raised each subscription's serial above the one that it held, so that a wrong clock did no harm. A request that came late then beat its successor, at all three, for good. | The keeper only names a serial, and the phone asks again with it. Nobody asks again for a late request. |
 
-We found the last by reading, while looking for the first. Two tests passed at first on the old code: in one the sibling's first answer was "lacking", which left time to copy, and in the other the delayed packet was only a hello.
+We found the last by reading, while looking for the first. Three tries at showing the first with whole nodes passed on the old code, so its test scripts the sibling's answers.
 
 **A banned phone's `Subscribe` timed out** if only one keeper answered, since a refusal took two. One is now enough if no other has accepted and the call is stuck, and so is the phone's own knowledge of its ban.
