@@ -38,7 +38,7 @@ func (d dice) owned(s *scenario.Scenario, chaos *Chaos) {
 
 // moderated is what the simulator knows of an owned channel. Any worker may use it.
 type moderated struct {
-	// texts holds each message's by its ID, redacted the posts that an app has named, and banned the keys.
+	// texts holds each post's, redacted the posts that an app has named, and banned the keys.
 	texts, redacted, banned sync.Map
 	// keys holds the members' by their seeds, since deriving one is slow.
 	keys sync.Map
@@ -58,7 +58,7 @@ type verdicts struct {
 // textOf returns the text that m has, or had before an app redacted it.
 func (s *seat) textOf(m *wire.Message) []byte {
 	if m.Erased() {
-		text, _ := s.moderated.texts.Load(m.ID)
+		text, _ := s.moderated.texts.Load(m.Post())
 		if _, redacted := s.moderated.redacted.Load(m.Post()); redacted && text != nil {
 			return text.([]byte)
 		}
@@ -237,7 +237,7 @@ func (m *member) followVerdicts(s *seat) {
 		}
 		for _, e := range entries {
 			if !e.Message.Erased() {
-				s.moderated.texts.LoadOrStore(e.Message.ID, s.textOf(e.Message))
+				s.moderated.texts.LoadOrStore(e.Message.Post(), s.textOf(e.Message))
 			}
 			h := policy.HeaderOf(e.Message)
 			v.position, v.headers, v.shown = e.Position, append(v.headers, h), append(v.shown, c.Judge(h))
