@@ -56,6 +56,32 @@ func TestNewcomerGetsTheRestOfABundleThatRepeatsAnExpiredMessage(t *testing.T) {
 	s.expect(!newcomer.has(original) && newcomer.reported(original), "the expired message is a gap")
 }
 
+// The channel's head is then a bundle with no message, so nothing that is parked has any news.
+func TestNewcomerReportsExpiredMessagesThatTheLastBundleOnlyRepeats(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	s.invite.RetainAge = time.Hour
+	holder := s.join()
+	r := s.rogue()
+	s.wait(2 * time.Second)
+	var old []*wire.Message
+	var last []wire.ID
+	for range 20 {
+		b := r.write(100, last...)
+		r.push(b, r.tellAll)
+		holder.hears(10*time.Second, b.ID)
+		old, last = append(old, &b.Messages[0]), []wire.ID{b.ID}
+	}
+	s.wait(40 * time.Minute)
+	r.push(wire.NewPacked(storySecret.Channel(), r.key, nil, old), r.tellAll)
+	s.wait(10 * time.Second)
+	s.sides[r.index] = -1
+	s.within(40*time.Minute, "the messages have expired", func() bool { return !holder.channel.Holds(last[0]) })
+	newcomer := s.join()
+	s.within(2*time.Minute, "the newcomer's Sync ends", newcomer.sync())
+	s.expect(newcomer.reported(last[0]), "the expired messages are a gap")
+}
+
 // Bob has the message only inside the bundle, of which Carol holds the other form.
 func TestOmittedMessageIsFetchedFromAMemberThatHasTheBundleWhole(t *testing.T) {
 	t.Parallel()
