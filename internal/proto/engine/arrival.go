@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/fetch"
 	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/progress"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -145,7 +146,7 @@ func (c *Channel) relays(a *fetch.Arrival) bool {
 		return false
 	}
 	// So do members of a crowd that catch up together. What one has asked for by name is in the stream already.
-	if a.Hop == frame.FarHop && c.members >= branch.Crowd && c.now() < c.silentAt() && c.phase() >= phaseCatchingUp {
+	if a.Hop == frame.FarHop && c.members >= branch.Crowd && c.now() < c.stream.SilentAt() && c.phase() >= phaseCatchingUp {
 		return false
 	}
 	unknown := 0
@@ -168,7 +169,7 @@ func (c *Channel) keep(a *fetch.Arrival, live bool) {
 		c.merge.Live(now, len(b.Messages), carried)
 	}
 	if rival && (!a.History || !c.farUnder(b.ID.Height)) {
-		c.merge.Rival(now, float64(len(b.Messages))/(c.perHeight*c.stride))
+		c.merge.Rival(now, float64(len(b.Messages))/c.scale.PerBundle())
 	}
 	if origin.Delayed {
 		c.merge.Parked(now, b, c.fetcher.Behind() >= farBehind)
@@ -177,25 +178,16 @@ func (c *Channel) keep(a *fetch.Arrival, live bool) {
 	c.retryLaterIf(c.graph.Add(b, origin))
 	if carried && !a.History {
 		// One that was known of for long shows only that the member trails the stream.
-		if !c.graph.Holds(b.ID) && c.graph.Evicted == evicted && a.Age < streamSilence {
-			c.streamAt = now
-		}
-		if c.streamAt == now || now.Sub(c.heardAt) > stubborn {
-			c.parkedSince = now
-		}
-		if c.heardAt = now; c.members >= largeChannel {
+		c.stream.Heard(now, !c.graph.Holds(b.ID) && c.graph.Evicted == evicted && a.Age < progress.Silence)
+		if c.members >= largeChannel {
 			c.history.Streaming(now)
 		}
 	}
 	if c.needOpened(a); c.graph.Evicted > evicted {
 		c.planReview()
 	}
-	if a.History {
-		c.gauge.fetched += len(b.Messages)
-	} else {
-		c.gauge.streamed += len(b.Messages)
-	}
-	if a.History || c.parkedFor() > stubborn/2 {
+	c.gauge.Arrived(len(b.Messages), a.History)
+	if a.History || c.parkedFor() > progress.Stubborn/2 {
 		c.followPhase()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/elect"
 	"kestrel.example/skein/internal/proto/fetch"
+	"kestrel.example/skein/internal/proto/progress"
 )
 
 func (c *Channel) convoys() convoy.Codec {
@@ -38,7 +39,7 @@ func (c *Channel) outnumbered() bool {
 // missed here, and others cite it already.
 func (c *Channel) late(b *wire.Bundle) bool {
 	apart := max(b.ID.Height, c.top()) - min(b.ID.Height, c.top())
-	return c.streamFlows() && (c.bundlesIn(apart) >= farBehind || c.merge.Underway(c.now()))
+	return c.streamFlows() && (c.scale.Bundles(apart) >= farBehind || c.merge.Underway(c.now()))
 }
 
 // delays reports whether an arrival is to stay parked until the carrier releases it.
@@ -52,12 +53,12 @@ func (c *Channel) delays(a *fetch.Arrival, live bool) bool {
 	}
 	// A live bundle is on its way to everybody, so the carrier need not pass it on. All others wait for the
 	// stream even then: the carrier may get the same bundle as history, and would hold up every message that cited it.
-	return (!live || !publishing) && now < c.silentAt() && c.farUnder(b.ID.Height)
+	return (!live || !publishing) && now < c.stream.SilentAt() && c.farUnder(b.ID.Height)
 }
 
 // inCrowd reports whether the member delivers a stream that a crowd's fetching would slow down.
 func (c *Channel) inCrowd() bool {
-	return c.members >= branch.Crowd && c.now() < c.silentAt() && c.parkedFor() < streamSilence
+	return c.members >= branch.Crowd && c.now() < c.stream.SilentAt() && c.parkedFor() < progress.Silence
 }
 
 // abreast reports whether that stream can bring it a branch. One that is far behind the other side fetches it sooner.
@@ -76,7 +77,7 @@ func (c *Channel) leaves(id wire.ID, since mono.Time, spreading bool) bool {
 	case c.abreast() && id.Height <= c.top() && c.merge.Leaves(now, since):
 		return true
 	}
-	return c.merge.Defers(now, id.Height, max(c.top(), c.claims.Agreed()), c.stride)
+	return c.merge.Defers(now, id.Height, max(c.top(), c.claims.Agreed()), c.scale.Stride())
 }
 
 // holdsBranch reports whether the member has all that it knows of a late branch.
@@ -177,5 +178,5 @@ func (c *Channel) releaseAt() mono.Time {
 	if came == mono.Never || c.graph.Crowded() {
 		return came
 	}
-	return min(c.merge.Overdue(came, c.election.Carrying()), c.silentAt())
+	return min(c.merge.Overdue(came, c.election.Carrying()), c.stream.SilentAt())
 }

@@ -1,13 +1,12 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/hosted"
 	"kestrel.example/skein/internal/proto/pace"
 )
 
@@ -19,26 +18,7 @@ const (
 	maxPassedOn = 8
 	// manyDeposits a second make a channel busy, though its stream has stalled. So does a round trip of jammedTrip in a large one.
 	manyDeposits, jammedTrip = 25, time.Second
-	// With no crew, or if that is slow, the keepers pack them. The first seat gathers them for half a round trip, within
-	// these bounds. Each later seat leaves them to the one before for twice that.
-	leastPackWait, longestPackWait = 100 * time.Millisecond, 400 * time.Millisecond
-	// Up to maxUnpacked wait, and visitors bring the rest again.
-	maxUnpacked = 4096
-	// One whose deps have not come within depsWait is parked, so that its author is asked for them.
-	depsWait = 2 * time.Second
 )
-
-// packing holds the messages that a keeper is to pack, oldest first. It next looks at them at packAt.
-type packing struct {
-	unpacked   []deposited
-	packAt     mono.Time
-	depositors flow.Meter
-}
-
-type deposited struct {
-	*wire.Bundle
-	at mono.Time
-}
 
 func (v *visited) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool)) {
 	c := (*Channel)(v)
@@ -56,7 +36,7 @@ func (v *visited) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done f
 		if e := c.election; patient && len(messages) <= maxPassedOn && e.Roster().Staffed() && e.Working(now) {
 			c.handToCrew(messages)
 		} else {
-			c.planPacking(messages)
+			c.packer.Add(now, messages)
 		}
 		done(now, len(messages) > 0)
 	})
@@ -86,42 +66,15 @@ func (c *Channel) handToCrew(messages []*wire.Bundle) {
 	}
 }
 
-func (c *Channel) planPacking(messages []*wire.Bundle) {
-	if len(c.unpacked) == 0 {
-		c.packAt = c.now().Add(leastPackWait)
-	}
-	for _, b := range messages[:min(len(messages), maxUnpacked-len(c.unpacked))] {
-		c.unpacked = append(c.unpacked, deposited{b, c.now()})
-	}
+func (c *Channel) packDeposits(now mono.Time) {
+	turn := hosted.Turn{Seat: c.hosted.SeatOf(c.node.Key()), Trip: c.election.Trip(), Syncing: c.chain.Syncing(now)}
+	c.packer.Tick(now, turn, (*visited)(c))
 }
 
-// packDeposits publishes as many as one bundle holds, once the oldest is due.
-func (c *Channel) packDeposits() {
-	now, wait := c.now(), min(max(leastPackWait, c.election.Trip()/2), longestPackWait)
-	if c.packAt = now.Add(wait / 4); c.chain.Syncing(now) {
-		return
-	}
-	turn := 2 * wait * time.Duration(c.hosted.SeatOf(c.node.Key()))
-	var messages []*wire.Bundle
-	taken, bytes, cites := map[wire.ID]bool{}, 0, 0
-	unmet := func(id wire.ID) bool { return !taken[id] && !c.store.Has(id) }
-	for _, d := range c.unpacked {
-		age := now.Sub(d.at) - turn
-		if age < 0 || len(messages) == 0 && age < wait || bytes+len(d.Raw) > wire.MaxText/2 || cites+1+len(d.Cites) > wire.MaxMessages {
-			break
-		}
-		if unmet(d.ID) && !slices.ContainsFunc(d.Cites, unmet) {
-			messages, taken[d.ID], bytes, cites = append(messages, d.Bundle), true, bytes+len(d.Raw), cites+1+len(d.Cites)
-		}
-	}
-	if len(messages) > 0 && c.publishPacked(c.chain.Pack(now, nil, messages), 0) == nil {
-		c.unpacked = nil
-	}
-	c.unpacked = slices.DeleteFunc(c.unpacked, func(d deposited) bool {
-		overdue := len(messages) == 0 && now.Sub(d.at) > turn+depsWait
-		if overdue {
-			c.arrivedByVisit(d.Publisher, d.Bundle)
-		}
-		return overdue || !unmet(d.ID)
-	})
+func (v *visited) Logged(id wire.ID) bool { return v.store.Has(id) }
+
+func (v *visited) Pack(messages []*wire.Bundle) bool {
+	return (*Channel)(v).publishPacked(v.chain.Pack(v.Now(), nil, messages), 0) != nil
 }
+
+func (v *visited) Park(b *wire.Bundle) { (*Channel)(v).arrivedByVisit(b.Publisher, b) }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/progress"
 	"kestrel.example/skein/internal/proto/reconcile"
 )
 
@@ -14,31 +15,15 @@ type freshness struct {
 	// outdated is true if such a round has ended while the member was not up to date. Redone is the last that was run for that.
 	outdated bool
 	redone   reconcile.Ticket
-	lag      lag
+	pull     progress.Pull
 }
 
-// lag tells whether a member that fetches from keepers takes too long to get past what they have named.
-type lag struct {
-	// height is the keepers' top at since, which is zero while nothing is fetched.
-	height uint64
-	since  mono.Time
-	// slow is true if the log took too long for the height before.
-	slow bool
-}
-
-func (l lag) long(now mono.Time) bool { return l.slow || l.since != 0 && now.Sub(l.since) >= stubborn }
-
-func (c *Channel) measureLag() {
-	l, now := &c.freshness.lag, c.now()
+func (c *Channel) measurePull() {
+	pull, now := &c.freshness.pull, c.now()
 	if !c.Pulling() {
-		*l = lag{}
-		return
-	}
-	if l.since == 0 || c.top() > l.height {
-		*l = lag{height: c.visitor.Top(), since: now, slow: l.since != 0 && now.Sub(l.since) >= stubborn}
-	}
-	if !l.long(now) {
-		c.planUpkeep(l.since.Add(stubborn).Sub(now))
+		*pull = progress.Pull{}
+	} else if pull.Measure(now, c.top(), c.visitor.Top()); !pull.Slow(now) {
+		c.planUpkeep(pull.DueAt().Sub(now))
 	}
 }
 
@@ -63,12 +48,12 @@ func (c *Channel) upToDate() bool { return c.assuredByKeepers() || c.assuredByNe
 
 func (c *Channel) assuredByKeepers() bool {
 	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && !c.rejudging() &&
-		c.phase() == phaseLive && !c.freshness.lag.long(c.now()) && c.unhindered()
+		c.phase() == phaseLive && !c.freshness.pull.Slow(c.now()) && c.unhindered()
 }
 
 // unhindered reports whether the disk works, and no message is missing or has long waited for another.
 func (c *Channel) unhindered() bool {
-	return c.diskFault() == nil && len(c.missing()) == 0 && !c.graph.HoldsBack(c.now().Add(-stubborn))
+	return c.diskFault() == nil && len(c.missing()) == 0 && !c.graph.HoldsBack(c.now().Add(-progress.Stubborn))
 }
 
 // assuredByNeighbours reports whether the member has been assured by its neighbours since it last lost touch, and knows of nothing
@@ -84,7 +69,7 @@ func (c *Channel) catchingUp() bool {
 // tellFreshness tells the app when upToDate has changed. While anything is parked, that takes a pass over all of it.
 func (c *Channel) tellFreshness() {
 	f := &c.freshness
-	if c.measureLag(); !f.outdated {
+	if c.measurePull(); !f.outdated {
 		c.redoSync()
 	}
 	if wait := f.lookedAt.Add(statusEvery).Sub(c.now()); wait > 0 && c.graph.Copies() > 0 {

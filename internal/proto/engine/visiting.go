@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/proto/guest"
@@ -27,7 +28,9 @@ type visiting struct {
 	guest  *guest.Guest
 	herald visit.Herald
 	hosted *hosted.Channel // nil but on a keeper
-	packing
+	// packer and depositors are for the messages that visitors bring a keeper.
+	packer     hosted.Packer
+	depositors flow.Meter
 }
 
 // openVisiting puts a channel that starts awake in the mesh at once.
@@ -82,10 +85,7 @@ func (c *Channel) Stay(now mono.Time) {
 func (c *Channel) visitingDeadline() mono.Time {
 	due := min(c.guest.Deadline(), c.herald.Deadline())
 	if c.hosted != nil {
-		due = min(due, c.hosted.Deadline())
-	}
-	if len(c.unpacked) > 0 {
-		due = min(due, c.packAt)
+		due = min(due, c.hosted.Deadline(), c.packer.Deadline())
 	}
 	if c.visitor != nil {
 		due = min(due, c.visitor.Deadline())
@@ -103,8 +103,8 @@ func (c *Channel) tickVisiting() {
 		c.herald.Tick(now, c.queue, c.peers(), c.Fleet(), c.id)
 	}
 	if c.hosted != nil {
-		if c.hosted.TickDesk(now); len(c.unpacked) > 0 && c.packAt <= now {
-			c.packDeposits()
+		if c.hosted.TickDesk(now); c.packer.Deadline() <= now {
+			c.packDeposits(now)
 		}
 		c.hosted.TickPushes(now)
 	}

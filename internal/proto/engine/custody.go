@@ -15,8 +15,8 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// keeping is the parts that decide what a member must keep, what it may give up, and whether it is up to date.
-type keeping struct {
+// custody is the parts that decide what a member must keep, what it may give up, and whether it is up to date.
+type custody struct {
 	outbox  *outbox.Outbox
 	roll    *roll.Keeper
 	syncer  *reconcile.Syncer
@@ -39,7 +39,7 @@ type keeping struct {
 	firstSyncAt mono.Time
 }
 
-func (c *Channel) openKeeping() {
+func (c *Channel) openCustody() {
 	c.outbox = outbox.New(c.queue, c.log(), c.settings.Mark)
 	c.held = holdings.New(c.store, c.graph, c.outbox, &c.settings)
 	c.mender = mend.New(mend.Config{Store: c.store, Graph: c.graph, Outbox: c.outbox, Held: c.held, Settings: &c.settings, Member: (*services)(c)})
@@ -54,11 +54,11 @@ func (c *Channel) openKeeping() {
 	c.newcomer = c.settings.Joining && c.settings.Invited
 }
 
-func (c *Channel) keepingDeadline() mono.Time {
+func (c *Channel) custodyDeadline() mono.Time {
 	return min(c.outbox.Deadline(), c.returned.Deadline(), c.roll.Deadline(), c.syncer.Deadline(), c.history.Deadline())
 }
 
-func (c *Channel) tickKeeping() {
+func (c *Channel) tickCustody() {
 	now := c.now()
 	if c.outbox.Deadline() <= now {
 		done := c.outbox.Tick(now, c.peers(), c.unreached())
@@ -91,8 +91,8 @@ func (c *Channel) tickKeeping() {
 	c.drainHistory()
 }
 
-// committedKeeping notes that more of the log is on disk, and the first count of the unsaved messages.
-func (c *Channel) committedKeeping(count int) {
+// committedCustody notes that more of the log is on disk, and the first count of the unsaved messages.
+func (c *Channel) committedCustody(count int) {
 	for _, b := range c.outbox.Saved(count) {
 		c.release(b)
 		c.guest.Saved(b.ID)
@@ -118,8 +118,8 @@ func (c *Channel) settled() {
 	c.drainHistory()
 }
 
-// receiveKeeping handles a frame, and reports whether its kind is one of this part's.
-func (c *Channel) receiveKeeping(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
+// receiveCustody handles a frame, and reports whether its kind is one of this part's.
+func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reader) bool {
 	now := c.now()
 	switch kind {
 	case frame.KindQuery:

@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
+
+// This file has what a member does differently while its node is short of CPU, so that it adds less to the load.
+
+// Waited says how long the next packet has waited for the node. A driver need not call it for each.
+func (n *Node) Waited(now mono.Time, waited time.Duration) {
+	n.scheduler.Waited(now, waited)
+	n.allowance.Waited(now, waited)
+}
+
+// lag returns how late the node reads its packets, or 0 unless it is short of CPU.
+func (c *Channel) lag() time.Duration { return c.node.scheduler.Lag() }
+
+// sparesChannel reports whether a slow crew is no reason to publish alone. Keepers pack what is deposited, at a fraction
+// of the cost. And a member that lags would take its own delay for the crew's.
+func (c *Channel) sparesChannel() bool {
+	return c.lag() > 0 || c.inKeptCrowd()
+}
+
+// straggles reports whether the member lags and is behind. Its neighbours then mostly are too, each with a few messages
+// that the others will get packed.
+func (c *Channel) straggles() bool { return c.lag() > 0 && c.phase() != phaseLive }
+
+// compares reports whether a lead is worth a comparison. Each would add that neighbour's lone messages to a straggler's
+// queue, ahead of the bundles that hold them.
+func (c *Channel) compares() bool { return !c.straggles() || c.fetcher.Behind() == 0 || !c.fruitful() }
+
+// abstains reports whether the member leaves the stream. One that lags and is behind does so at once: stripes cost about
+// twice the packets that history does, and it could not deliver them yet.
+func (c *Channel) abstains() bool {
+	phase := c.phase()
+	c.lagged = phase >= phaseCatchingUp && (c.lagged || c.lag() > 0)
+	return phase == phaseOutrun || c.lagged
+}
+
+// retreat has a member that lags and cannot catch up go back to a visit, where a catch-up takes a third of the packets. It does so at
+// most once in longestVisit, since the keepers may not serve.
+func (c *Channel) retreat() {
+	if now := c.now(); c.lag() > 0 && c.phase() == phaseOutrun && now >= c.retreatAt && !c.needsMesh() && !c.visitor.Needed() && c.visitor.Deposits() {
+		c.onVisit, c.wokeAt, c.retreatAt = true, now, now.Add(longestVisit)
+		c.visitor.Sleep(now) // its looks have been stuck while it left the fetching to the mesh
+		c.visitor.Wake(now)
+		c.visitor.LostTouch(now)
+		c.node.placeGroups(now)
+	}
+}
+
+// noteStrain keeps what a visit goes by up to date. One that has lagged lasts for a while yet, since the lag
+// would come back if all its like joined the mesh at the first lull.
+func (c *Channel) noteStrain() {
+	if c.onVisit && c.lag() > 0 {
+		c.wokeAt = max(c.wokeAt, c.now().Add(-longestVisit/2))
+	}
+	if !c.settings.Fleet.Large && c.members >= largeChannel {
+		c.amend(func(s *Settings) { s.Fleet.Large = true })
+	}
+}
