@@ -104,3 +104,51 @@ func TestCutWhoseSyncFailedIsSyncedBeforeTheNextSegment(t *testing.T) {
 		t.Fatal("a durable bundle is gone")
 	}
 }
+
+func TestCommittedConfirmationOutlastsAFailedSyncAndAPowerLoss(t *testing.T) {
+	var a author
+	d := memdisk.New()
+	s := open(t, d, 1)
+	b := a.solo(10)
+	must(t, errors.Join(s.Save(b, ""), s.Append(b), s.Flush()))
+	s.Confirm(b.ID)
+	must(t, s.Flush())
+	must(t, s.Save(a.solo(10, b.ID), ""))
+	s.Finish(s.Begin(), errInjected)
+	must(t, s.outbox.Log.File.Sync())
+	d.PowerLoss(nil)
+	same(t, "outbox", idsOf(open(t, d, 2).Outbox()), nil)
+}
+
+// The system goes on showing the bytes of a failed sync, and the next sync succeeds without writing them.
+func TestStartAfterAFailedSyncWritesTheBytesAgain(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		var a author
+		d := memdisk.New()
+		s := open(t, d, 1)
+		a.chain(t, s, 2)
+		must(t, errors.Join(s.Save(a.solo(10), ""), s.Flush()))
+		must(t, errors.Join(s.Append(a.solo(10, s.Heads()...)), s.Save(a.solo(10), "")))
+		d.SetHook(func(op memdisk.Op, name string) error {
+			if op != memdisk.OpSync {
+				return nil
+			}
+			d.DropWrites(name)
+			return errInjected
+		})
+		if s.Begin().Run() == nil { // and the process is killed
+			t.Fatal("the sync did not fail")
+		}
+		d.SetHook(nil)
+
+		d.SetFull(full)
+		s = open(t, d, 2)
+		d.SetFull(false)
+		must(t, errors.Join(s.Append(a.solo(10, s.Heads()...)), s.Save(a.solo(10), ""), s.Flush()))
+		log, outbox := readAll(t, s), idsOf(s.Outbox())
+		d.PowerLoss(nil)
+		s = open(t, d, 3)
+		same(t, "log", readAll(t, s), log)
+		same(t, "outbox", idsOf(s.Outbox()), outbox)
+	}
+}

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -50,4 +53,53 @@ func TestLateMessagesAreFoundAndLoggedOnce(t *testing.T) {
 	must(t, s.Close())
 	s = open(t, d, 2)
 	check()
+}
+
+// A message of format 1 cannot follow one of a later format.
+func TestGapOfFormat1MarksOnlyMessagesOfThatFormat(t *testing.T) {
+	d := memdisk.New()
+	s := open(t, d, 1)
+	s.past.Skip(10)
+	s.past.Forgotten.BlindFormat1(10)
+	old := (&wire.Message{ID: wire.ID{Height: 8}, Deps: []wire.ID{{Height: 7}}, Format1: true}).Alone()
+	w := s.WaiverFor(old)
+	same(t, "reported", w.Gaps, []wire.ID{old.ID})
+	must(t, waive(s, w))
+	if s.WaiverFor(old).Marks() {
+		t.Error("it is waived again")
+	}
+	d.PowerLoss(nil)
+	s = open(t, d, 2)
+	must(t, errors.Join(s.Append(written(2, 0, 1)), s.Flush()))
+	same(t, "marks", marks(t, s), []bool{false})
+	ancestor := (&wire.Message{ID: wire.ID{Height: 6}, Format1: true}).Alone()
+	if !s.waivers.Late(ancestor, &ancestor.Messages[0]) {
+		t.Error("what may be its ancestor is not late")
+	}
+}
+
+// After a partition, the other side's carrier has packed history of a member from now with a new message that is lower.
+func TestNewMessageInABundleWithLateOnesIsNotMarked(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	first := (&author{}).solo(10)
+	old := (&author{}).solo(11, first.ID)
+	news := wire.NewSolo(testChannel, ed25519.NewKeyFromSeed(slices.Repeat([]byte{2}, ed25519.SeedSize)), wire.Nonce{9}, nil, []byte("news"))
+	w := Waiver{Floor: 3, Before: []wire.ID{first.ID}}
+	w.Cut.AddBundle(old)
+	s.Waive(w)
+	must(t, s.Flush())
+	s.ApplyWaiver()
+
+	must(t, s.AppendExactly(pack(nil, news, old)))
+	must(t, s.Flush())
+	entries, err := s.Read(Position{}, make([]Entry, 0, 4))
+	must(t, err)
+	if len(entries) != 2 {
+		t.Fatalf("%d entries", len(entries))
+	}
+	for _, e := range entries {
+		if e.Late != (e.Message.ID == old.ID) {
+			t.Errorf("%v is late: %v", e.Message.ID, e.Late)
+		}
+	}
 }

@@ -8,7 +8,7 @@
 - **Tests.** `lab/sim/returned_test.go`, whose three tests fail without the fix. The case now confirms after 10.2 s of dialling in vain (real).
 - **Cost.** A message that was confirmed before the restore reads `saved` for a round trip for each 32 newer ones, or up to 10 s with few members in reach. It is not listed or counted in the outbox.
   A folder that has once been restored asks for receipts of its twin's messages too.
-- **Two gaps in that fix,** which its author named and a model later showed in the simulator (`lab/sim/returnedcrash_test.go`; both tests fail without what follows).
+- **Two gaps in that fix,** which its author named and a model later showed in the simulator (`lab/sim/returned_test.go`; both tests fail without what follows).
   - The position was stored just after the log was synced. A crash between the two left the message confirmed, and an older copy unaware of what it is.
     Now the log refuses such a message until the settings are on disk. That delays it by one write of the settings, and for as long as they cannot be written.
   - A message that was followed by over 10,000 returned ones was taken as confirmed, since no outbox holds more. But they may be of several branches or devices, and stranded ones do not count towards that limit.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/lab/plan"
@@ -125,4 +126,50 @@ func TestRunComesToRestThoughSomePhoneAlwaysWrites(t *testing.T) {
 	if m.commitFrom = r.now; !r.atRest() {
 		t.Error("a later commit keeps it from rest")
 	}
+}
+
+// Two of four neighbours cannot get a message, so it is confirmed without them, and would be kept for them.
+func TestMessageThatIsKeptForASlowNeighbourStillExpires(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	s.invite.RetainAge = 2 * time.Second
+	people := s.gather(5)
+	alice := people[0]
+	alice.say("hello")
+	s.allArrive(10 * time.Second)
+	s.blackhole(people[3:]...)
+	last := alice.say("soon gone")
+	s.within(15*time.Second, "it is confirmed", func() bool { return alice.status().Outbox == 0 })
+	s.within(8*time.Second, "it has expired", func() bool { return !alice.channel.Holds(last) })
+}
+
+// Alice's folder is copied back, and forgets a message that only one member has. When that member returns, Bob has
+// forgotten all that could tell the message from those that he has had, and Alice is gone.
+func TestMessageThatCannotBeToldFromTrimmedHistoryIsListed(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	archive, away := s.pair()
+	s.invite.RetainBytes = storageCap
+	alice, bob := s.pair()
+	backup := alice.backUp()
+	s.cut(alice, away)
+	forgotten := alice.say("only one other member has this")
+	away.hears(time.Minute, forgotten)
+	away.kill()
+	alice.restore(backup)
+	s.heal()
+	for range cut.MaxBursts + 2 {
+		s.wait(2 * time.Minute)
+		alice.say("now and then")
+	}
+	forgetIDs(s, archive)
+	alice.kill()
+
+	away.restart()
+	archive.hears(time.Minute, forgotten)
+	listed := func() bool { return slices.Contains(bob.status().Unverified, forgotten) }
+	s.within(time.Minute, "Bob names it", listed)
+	s.wait(time.Second)
+	bob.losePower()
+	bob.restart()
+	s.expect(listed() && !bob.has(forgotten) && bob.status().Skipped == 0, "he does so for good, and claims no loss")
 }

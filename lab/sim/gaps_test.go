@@ -248,3 +248,103 @@ func TestBundleThatHoldsAFormerHeadBlocksNoMemberThatJoinsAgainFromNow(t *testin
 	ann.hears(time.Minute, reply.ID)
 	s.expect(!ann.has(first), "she does not get her old message")
 }
+
+// gapTakesHeldAncestor has a reader and a holder return together to a gap, with no link between them. So long after that,
+// the holder gets an ancestor of the gap from a member that only it can reach. The result is whether the holder had
+// that when the reader gave up, and whether the reader got it.
+func gapTakesHeldAncestor(t *testing.T, after time.Duration) (held, got bool) {
+	s := newStory(t, setting{noLoss: true})
+	s.invite.RetainAge = 3 * time.Second
+	alice, bob := s.pair()
+	s.invite.RetainAge = 0
+	source, holder := s.pair()
+	s.invite.RetainAge = time.Hour
+	reader := s.join()
+	alice.say("hello")
+	s.allArrive(time.Minute)
+	reader.kill()
+	holder.kill()
+	ancestor := alice.say("the ancestor")
+	s.allArrive(time.Minute)
+	source.kill()
+	for range 5 {
+		alice.say("soon trimmed")
+	}
+	s.wait(time.Minute)
+
+	apart := [][2]int{{source.index, alice.index}, {source.index, bob.index}, {source.index, reader.index}, {holder.index, reader.index}}
+	s.reaches = func(from, to int) bool {
+		return !slices.Contains(apart, [2]int{from, to}) && !slices.Contains(apart, [2]int{to, from})
+	}
+	holder.restart()
+	reader.restart()
+	s.wait(after)
+	s.expect(reader.status().Skipped == 0, "the reader still searches")
+	source.restart()
+	s.within(searchTime, "the reader gives up", func() bool { return reader.status().Skipped > 0 })
+	held = holder.has(ancestor)
+	s.wait(searchTime)
+	return held, reader.has(ancestor)
+}
+
+// A head is offered only once it has stood still, which may be after the search has ended.
+func TestGapTakesNoAncestorThatAConnectedMemberHasJustFetched(t *testing.T) {
+	t.Parallel()
+	if held, got := gapTakesHeldAncestor(t, 10*time.Second); !held || !got {
+		t.Errorf("early in the search, the holder has the ancestor: %v, and the reader gets it: %v", held, got)
+	}
+	for after := 27 * time.Second; after <= 33*time.Second; after += time.Second / 2 {
+		if held, got := gapTakesHeldAncestor(t, after); held && !got {
+			t.Errorf("after %v, a connected member holds the ancestor at the give-up, and the reader never gets it", after)
+		}
+	}
+}
+
+// returnBeforeTheKeeper has a phone with a limit search for a message that never spread, and lies under its floor.
+// An hour later it returns from an absence, 15 s before the only member that has kept what it missed.
+func returnBeforeTheKeeper(t *testing.T, midSearch func(phone *person)) (phone, keeper *person) {
+	s := newStory(t, setting{})
+	gone, keeper := s.pair()
+	s.invite.RetainBytes = storageCap
+	alice, phone := s.pair()
+	s.blackhole(keeper, alice, phone)
+	question := gone.say("question")
+	s.wait(2 * time.Second)
+	s.cut(gone)
+	s.forget(question, gone.say("follow-up"))
+	overrun(s, alice)
+	s.heal()
+	s.within(2*time.Minute, "the follow-up is parked", func() bool { return phone.status().Parked > 0 })
+	gone.kill()
+	s.wait(20 * time.Second)
+	midSearch(phone)
+	s.wait(time.Hour)
+	s.expect(slices.Contains(phone.status().Missing, question) && phone.status().Skipped == 0, "the question is missing, and nothing is given up")
+
+	s.cut(phone)
+	last := overrun(s, alice)
+	keeper.hears(time.Minute, last)
+	s.wait(time.Minute)
+	keeper.kill()
+	s.heal()
+	s.within(time.Minute, "the phone is back", func() bool { return len(phone.status().Neighbours) > 0 })
+	s.wait(15 * time.Second)
+	keeper.restart()
+	phone.hears(2*time.Minute, last)
+	return phone, keeper
+}
+
+func TestInterruptedSearchForALostMessageShortensNoLaterOne(t *testing.T) {
+	t.Parallel()
+	if phone, keeper := returnBeforeTheKeeper(t, func(*person) {}); !phone.has(keeper.log...) {
+		t.Errorf("a phone that stayed awake gets %d of %d messages", len(phone.log), len(keeper.log))
+	}
+	phone, keeper := returnBeforeTheKeeper(t, func(p *person) {
+		p.do(func() { p.node.Sleep(p.clock) })
+		p.story.wait(time.Minute)
+		p.do(func() { p.node.Wake(p.clock) })
+	})
+	if !phone.has(keeper.log...) {
+		t.Errorf("a phone that slept gets %d of the keeper's %d messages, want all", len(phone.log), len(keeper.log))
+	}
+}

@@ -149,3 +149,61 @@ func TestNeighboursThatAFullDiskRefusedAreStoredLater(t *testing.T) {
 	s.wait(time.Minute)
 	s.expect(ann.uploaded > sent, "it dials the member that it met meanwhile")
 }
+
+func TestNewcomerWaitsForTheSleepersThatItsNeighbourKnows(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true, noIntroducer: true})
+	people := s.gather(4)
+	s.wait(time.Minute)
+	for _, p := range people[1:] {
+		p.sleep()
+	}
+	s.wait(time.Second)
+	dan := s.join()
+	id := dan.say("hello")
+	s.throughout(8*time.Second, "one receipt is not enough", func() bool { return dan.state(id) == engine.StateSaved })
+	s.within(4*time.Second, "it is confirmed", func() bool { return dan.state(id) == engine.StateConfirmed })
+}
+
+// A quiet member is content with two links, so it has dialled nobody for as long as it has had nothing to send.
+func TestQuietMemberLooksForAThirdHolder(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(8)
+	s.wait(5 * time.Minute)
+	ann, others := people[0], people[3:]
+	for _, p := range others {
+		p.sleep()
+	}
+	s.wait(5 * time.Minute)
+	s.expect(len(ann.status().Neighbours) == 2, "the author has two links")
+	id := ann.say("hello")
+	s.throughout(8*time.Second, "two receipts are not enough", func() bool { return ann.state(id) == engine.StateSaved })
+	s.within(4*time.Second, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+	id = ann.say("again")
+	s.within(2*time.Second, "the next is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+}
+
+// Every receipt says that its sender knows two others, just as in a trio.
+func TestRingOfFourWaitsForAThirdReceipt(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	s.reaches = func(from, to int) bool { return from > 3 || to > 3 || (from+to)%2 == 1 }
+	ring := []*person{s.join(), s.join(), s.join(), s.join()}
+	s.within(time.Minute, "the links form a ring", func() bool {
+		return every(ring, func(p *person) bool { return len(p.status().Neighbours) == 2 })
+	})
+	ann := ring[0]
+	ring[2].pause(true)
+	id := ann.say("hello")
+	s.throughout(5*time.Second, "two receipts are not enough", func() bool { return ann.state(id) == engine.StateSaved })
+	s.within(7*time.Second, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+}
+
+func TestTrioConfirmsItsFirstMessageAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	ann, _, _ := s.trio()
+	id := ann.say("hello")
+	s.within(time.Second, "it is confirmed", func() bool { return ann.state(id) == engine.StateConfirmed })
+}

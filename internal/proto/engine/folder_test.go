@@ -295,3 +295,50 @@ func TestSnapshotOpensAsTheNodeWasThen(t *testing.T) {
 		t.Fatalf("the copy has the files %v", backup.Files())
 	}
 }
+
+func TestFolderThatHasLostItsKeyTakesNoOther(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	other := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+	for _, upgraded := range []bool{false, true} {
+		d := memdisk.New()
+		h, err := tryHermit(t, d, key)
+		must(t, err)
+		c := h.join(wire.Secret{1})
+		if upgraded {
+			settings := c.Settings()
+			settings.Author = ""
+			must(t, folder.SaveSettings(d, settings))
+			newHermit(t, d)
+		}
+		must(t, d.Remove("key"))
+		if _, err := tryHermit(t, d, other); !errors.Is(err, folder.ErrWrongKey) || slices.Contains(d.Files(), "key") {
+			t.Fatalf("with another key: %v, and the files are %v", err, d.Files())
+		}
+		_, err = tryHermit(t, d, key)
+		must(t, err)
+	}
+}
+
+func TestJoinStoresTheLineThatTheFirstStartCouldNot(t *testing.T) {
+	for _, failing := range []string{"line.", "line"} { // its write, and its read too
+		d := memdisk.New()
+		d.SetHook(func(_ memdisk.Op, name string) error {
+			if strings.HasPrefix(name, failing) {
+				return errors.New("the disk fails")
+			}
+			return nil
+		})
+		h := newHermit(t, d)
+		d.SetHook(nil)
+		if c := h.join(wire.Secret{1}); c.Settings().Line == 0 {
+			t.Errorf("%s: the membership is of no device", failing)
+		}
+		again := newHermit(t, d)
+		if again.join(wire.Secret{2}).Settings().UnsureUntil != 0 {
+			t.Errorf("%s: the next start is unsure of its device", failing)
+		}
+		if failing == "line." && again.Device() != h.Device() {
+			t.Error("the next start is another device")
+		}
+	}
+}
