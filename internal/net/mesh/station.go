@@ -231,15 +231,18 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 
 // receiveAnswer goes by the nonce alone, since a host with several addresses may answer from another.
 func (n *Node) receiveAnswer(now mono.Time, answer *introducer.Answer) {
-	n.asking = slices.DeleteFunc(n.asking, func(g *Group) bool {
-		return !slices.ContainsFunc(g.rendezvous.visits, func(v visit) bool { return v.unanswered > 0 })
-	})
-	for _, g := range n.asking {
-		for i := range g.rendezvous.visits {
-			if v := &g.rendezvous.visits[i]; v.unanswered > 0 && v.nonce == answer.Nonce && !g.asleep {
-				g.receiveAnswer(now, v, answer)
-				return
-			}
-		}
+	g := n.asking[answer.Nonce]
+	if g == nil || g.asleep {
+		return
+	}
+	waits := func(v visit) bool { return v.unanswered > 0 && v.nonce == answer.Nonce }
+	if i := slices.IndexFunc(g.rendezvous.visits, waits); i >= 0 {
+		g.receiveAnswer(now, &g.rendezvous.visits[i], answer)
+	}
+	if !slices.ContainsFunc(g.rendezvous.visits, waits) {
+		delete(n.asking, answer.Nonce)
+	}
+	if len(n.asking) == 0 {
+		n.asking = nil
 	}
 }
