@@ -315,6 +315,8 @@ class App(Machine):
             sleep(span / 3), self.start()
         elif kind in ("leave", "discard"):
             self.inside = False
+            if "unlisted" in MODE:  # the first invite's keepers may all have been replaced
+                self.run.invite = self.invite()
             self.ok("DELETE", "?discard=true" * (kind == "discard"))
             self.forget(len(self.drafts) - 10 if kind == "leave" else len(self.drafts) - 60), sleep(span)
             if "fromnow" in MODE:
