@@ -13,6 +13,7 @@ Always: servers and phones are killed, stopped, frozen, cut off and lose power. 
   hasty     a node is cut off before and after it forgets      mute      only servers write
   owned     the servers ban, mute, unban and redact            acts=SECONDS (between those)
   mobile=PROGRAM   phones run this build of ./phoneapp, which has no backups, options or discard
+  line=PROGRAM     packets pass this build of ./fastline. Without it, over 30 nodes or 60 messages a second overload the line.
   offices   half the routers drop UDP, and phones' routers begin and cease to. Keepers and the introducer serve tunnels.
   splits    the network is split in two now and then, keepers included
   keepers=N a fleet, whose keepers have the servers' faults    kgap=SECONDS (between one keeper's)   blackout   all lose power together
@@ -611,7 +612,7 @@ class Run:
 
 def case(net: Net) -> tuple[bool, str]:
     sh("mount", "-t", "tmpfs", "-o", "size=6G", "disks", net.folder), internet(net)
-    line, run, rng = far(), Run(net), random.Random(sys.argv[2])
+    line, run, rng = far(MODE.get("line", "")), Run(net), random.Random(sys.argv[2])
     net.count = itertools.cycle(range(1, 255)) if number("phones", 8) > 250 else net.count
     line(number("trip", 90) / 1000, number("loss", rng.choice([10, 15, 20])) / 100)
     introducer = Host(net, "v4")
