@@ -20,7 +20,20 @@ func (c *Channel) lag() time.Duration { return c.node.scheduler.Lag() }
 // sparesChannel reports whether a slow crew is no reason to publish alone. Keepers pack what is deposited, at a fraction
 // of the cost. And a member that lags would take its own delay for the crew's.
 func (c *Channel) sparesChannel() bool {
-	return c.lag() > 0 || c.inKeptCrowd()
+	return c.lag() > 0 || c.seeksCrew() || c.inKeptCrowd() && (c.visitor.Deposits() || c.election.Busy(c.now()))
+}
+
+// seeksCrew reports whether the member is new in a crowd that may be busy. If the keepers fail, all their visitors come to
+// the mesh at once. One that finds nobody within offlineAfter is probably offline, and its app waits to see its messages.
+func (c *Channel) seeksCrew() bool {
+	const offlineAfter = 5 * time.Second
+	if !c.inKeptCrowd() || c.visitor.Calm() || c.syncer.Synced() {
+		return false
+	}
+	if len(c.peers()) == 0 {
+		return c.visitor.Deposits() || c.now().Sub(c.meshedAt) < offlineAfter
+	}
+	return c.catchingUp() || !c.election.Informed() || c.election.Working(c.now())
 }
 
 // straggles reports whether the member lags and is behind. Its neighbours then mostly are too, each with a few messages
@@ -54,6 +67,9 @@ func (c *Channel) retreat() {
 // noteStrain keeps what a visit goes by up to date. One that has lagged lasts for a while yet, since the lag
 // would come back if all its like joined the mesh at the first lull.
 func (c *Channel) noteStrain() {
+	if c.onVisit {
+		c.meshedAt = c.now()
+	}
 	if c.onVisit && c.lag() > 0 {
 		c.wokeAt = max(c.wokeAt, c.now().Add(-longestVisit/2))
 	}

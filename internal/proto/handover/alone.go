@@ -21,9 +21,13 @@ type soloing struct {
 	// aloneAt is when it last published. It does not try the crew again before aloneUntil.
 	aloneAt, aloneUntil mono.Time
 	awaitsSync          bool
+	// patient is that of the last Tick.
+	patient bool
 	// largeAt is when it last published a message too large to carry. Until heavyUntil such messages count as frequent.
 	largeAt, heavyUntil mono.Time
 }
+
+func (q *Queue) spares(now mono.Time) bool { return q.patient && now.Sub(q.progressAt) < jamPatience }
 
 // Observe takes a live bundle that neither a carrier nor this member has published.
 func (q *Queue) Observe(now mono.Time, b *wire.Bundle) {
@@ -102,7 +106,7 @@ func (q *Queue) packable(first int) (count int) {
 
 // nextAlone returns when b may be published. Full says that more messages wait than its bundle holds.
 func (q *Queue) nextAlone(now mono.Time, v *View, b *wire.Bundle, full, failed bool) mono.Time {
-	if v.Held || v.Patient && carriable(b) && now >= q.heavyUntil && now.Sub(q.progressAt) < jamPatience {
+	if v.Held || q.spares(now) && carriable(b) && now >= q.heavyUntil {
 		return now.Add(max(v.Trip, leastPatience))
 	}
 	if q.limit.Left(now, throttle.Limit) <= 0 {
