@@ -102,7 +102,7 @@ func TestProductDoesNotDependOnTheLab(t *testing.T) {
 
 // budgets bounds the lines, without tests, of the packages that join others and so attract every fix. A change that
 // overruns one should move a subject into a package of its own.
-var budgets = map[string]int{"proto/engine": 8000, "store": 7400}
+var budgets = map[string]int{"proto/engine": 7100, "store": 7400}
 
 // maxFileLines is the length at which a file surely has more than one job.
 const maxFileLines = 600

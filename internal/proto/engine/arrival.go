@@ -24,9 +24,9 @@ const fewNeighbours = 3
 // refetchedFanOut is how many neighbours hear of a trimmed bundle that was fetched again: enough for nearly every member to hear through loss.
 const refetchedFanOut = 8
 
-// doubtLimit is how many unknown cites a second the bundles that a member relays may have. Anyone can sign bundles
+// unknownCiteLimit is how many unknown cites a second the bundles that a member relays may have. Anyone can sign bundles
 // that cite what does not exist, and every member that got them would ask for it.
-var doubtLimit = flow.Limit{Rate: 40, Burst: 80}
+var unknownCiteLimit = flow.Limit{Rate: 40, Burst: 80}
 
 // arrived takes a verified bundle.
 func (c *Channel) arrived(a *fetch.Arrival) {
@@ -67,7 +67,7 @@ func (c *Channel) takes(a *fetch.Arrival) bool {
 		if c.graph.Awaits(b.ID) && c.store.Has(b.ID) {
 			c.planRecheck()
 		}
-	case c.doubted.Holds(c.now(), a):
+	case c.doubts.Holds(c.now(), a):
 	case c.store.Old(b):
 		c.arrivedOld(a)
 	case !c.admits(*a):
@@ -156,7 +156,7 @@ func (c *Channel) relays(a *fetch.Arrival) bool {
 		}
 	}
 	// What had to be asked for by name, and rests on more that is lacking, may be the end of an outbox. Everybody would walk it.
-	return unknown == 0 || a.Hop != frame.FarHop && c.doubts.Take(c.now(), doubtLimit, unknown)
+	return unknown == 0 || a.Hop != frame.FarHop && c.unknownCites.Take(c.now(), unknownCiteLimit, unknown)
 }
 
 // keep delivers or parks a bundle that has arrived.

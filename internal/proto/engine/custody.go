@@ -25,7 +25,7 @@ type custody struct {
 	held    *holdings.Holdings
 	mender  *mend.Mender
 	horizon *horizon.Horizon
-	doubted *horizon.Doubts
+	doubts  *horizon.Doubts
 	returning
 	trimming   trimming
 	confirming confirming
@@ -50,7 +50,7 @@ func (c *Channel) openCustody() {
 	c.history.Resume(c.settings.Waits)
 	c.horizon = horizon.New(c.store, c.graph, c.held, &c.settings, c.history)
 	c.graph.Recalls = c.horizon.Recalls
-	c.doubted = horizon.NewDoubts(c.queue, (*services)(c), c.store, &c.settings)
+	c.doubts = horizon.NewDoubts(c.queue, (*services)(c), c.store, &c.settings)
 	c.newcomer = c.settings.Joining && c.settings.Invited
 }
 

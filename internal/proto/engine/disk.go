@@ -2,14 +2,10 @@ package engine
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/commits"
-	"kestrel.example/skein/internal/store"
 )
 
 // probeEvery is how often a disk that has failed is tried again.
@@ -22,19 +18,6 @@ type diskWatch struct {
 	retryAt mono.Time
 	// unread is why a backup cannot read the settings or the neighbours, or nil.
 	unread error
-}
-
-// DiskStatus is the part of a channel's status that its store gives.
-type DiskStatus struct {
-	// DiskError is why the channel cannot use its disk, until it can again.
-	DiskError error
-	// DiskBytes is about how much its history, outbox and keys take.
-	DiskBytes int64
-	// Shelved counts the files that could not be opened when the channel was joined again. They stay in its
-	// folder, as NAME.aside, and what they hold is not sent or read.
-	Shelved int
-	// Recovering says what the member has lost, while it refuses new messages for that reason.
-	Recovering string
 }
 
 // diskFault returns the first error of the disk's present trouble, or nil if there is none.
@@ -101,82 +84,5 @@ func (c *Channel) noticeReadFault() {
 	}
 }
 
-// unknownAnswer returns the error for an answer to a message that was not found, which a failing disk or a
-// closed store does not prove absent.
-func (c *Channel) unknownAnswer(id wire.ID) error {
-	if c.cutting {
-		return c.checkLosses()
-	}
-	if fault := c.store.ReadFault(); fault != nil {
-		c.noticeReadFault()
-		return fmt.Errorf("%w: cannot look up %v: %w", ErrBusy, id, fault)
-	}
-	return fmt.Errorf("%w: %v", ErrUnknownAnswer, id)
-}
-
 // ReadFault returns an error while the disk fails reads. Meanwhile an Unknown state, or any other "no", may be wrong.
 func (c *Channel) ReadFault() error { return c.store.ReadFault() }
-
-func (c *Channel) cutDeadline() mono.Time {
-	if c.cutPlanned {
-		return mono.Never
-	}
-	return c.mender.CutAt()
-}
-
-// planCut has a commit end the log where it is no longer whole.
-func (c *Channel) planCut() {
-	c.cutPlanned = true
-	c.node.commits.Enqueue(c.beginCut)
-}
-
-// beginCut closes the store, and returns the task that cuts the log and opens the store again, or nil. Meanwhile
-// the channel drops packets, runs no timers and refuses sends.
-func (c *Channel) beginCut() *commits.Task {
-	c.cutPlanned = false
-	c.touch()
-	defer c.node.settle()
-	if c.left || c.cutDeadline() > c.now() || c.writer.SettingsErr() != nil { // the settings must note the cut
-		return nil
-	}
-	cut := c.store.BeginCutBack(c.mender.Condemned())
-	if cut == nil {
-		return nil
-	}
-	c.cutting = true
-	c.failSends(diskError(store.ErrDamaged))
-	return &commits.Task{Run: cut.Run, Finish: func(err error) {
-		c.store.FinishCutBack(cut, err)
-		c.finishCut(err)
-	}}
-}
-
-func (c *Channel) finishCut(err error) {
-	c.cutting = false
-	c.touch()
-	c.graph.Reset()
-	c.commitFailed(store.ErrDamaged)
-	if err == nil {
-		c.trimming = trimming{}
-		c.amend(func(s *Settings) { s.Proven = 0 })
-		c.outbox.Rewind(c.now())
-		c.roll.SetLeaving(c.now(), c.settings.Departing)
-		c.mender.FindOrphans(c.keepOwn)
-		c.noteLosses()
-		c.mender.TakeRemnants()
-		c.planUpkeep(0)
-	}
-	c.emit(Event{Kind: Readable}) // a reader must learn that its position is stale
-	c.emit(Event{Kind: StatusChanged})
-}
-
-func (s *services) Need(id wire.ID) { (*Channel)(s).need(id) }
-
-func (s *services) KeepOwn(b *wire.Bundle) { (*Channel)(s).keepOwn(b) }
-
-func (s *services) IsFormerHead(id wire.ID) bool { return s.recovery.IsFormerHead(id) }
-
-func (s *services) Mended() {
-	s.upkeep.recheck = true
-	s.Readable()
-}

@@ -106,7 +106,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 		}
 		taken := peer != nil && !from.Along &&
 			(c.receiveSpreading(kind, peer, &r) || c.receiveFetching(kind, peer, &r) || c.receiveCustody(kind, peer, &r) || c.moves.Receive(c.now(), kind, peer, &r) ||
-				c.doubted.Receive(c.now(), kind, peer, &r))
+				c.doubts.Receive(c.now(), kind, peer, &r))
 		if !taken && !c.receiveCarrying(kind, from, &r) {
 			r.Fail()
 		}

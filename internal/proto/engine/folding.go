@@ -1,0 +1,32 @@
+package engine
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/elect"
+)
+
+// maxHeads is how many heads are let be. Honest members make so many only when hundreds return at once.
+const maxHeads = 256
+
+// boundHeads plans a fold once the heads are too many. Keys are free, so no limit on authors bounds them.
+// Another member's fold starts the countdown afresh.
+func (c *Channel) boundHeads(delivered *wire.Bundle) {
+	// A message that is parked adds no head. It may be the one that merges them all.
+	if c.liveAt == c.now() {
+		c.grewAt = c.now()
+	}
+	if (c.foldAt == mono.Never || len(delivered.Messages) == 0) && len(c.store.Heads()) > maxHeads {
+		c.foldAt = c.now().Add(elect.Stagger(c.node.rand, c.election.Members(c.now()), 8*c.election.Trip()))
+	}
+}
+
+// fold merges heads into one empty bundle, unless another member has done so meanwhile.
+func (c *Channel) fold() {
+	c.foldAt = mono.Never
+	// Once no new messages spread, the next one merges the heads. A fold would race it, and be left over.
+	heads, growing := c.store.DurableHeads(), c.now().Sub(c.grewAt) < c.election.Trip()
+	if (len(heads) > maxHeads && growing || len(heads) > 4*maxHeads) && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
+		c.retryLaterIf(c.publishOnceSynced(wire.NewPacked(c.ID(), c.node.key, heads[:min(len(heads), wire.MaxCites)], nil)))
+	}
+}
