@@ -22,22 +22,28 @@ Simulated, 14 phones of which 5 are metered, 30 messages a second, six seeds. Ea
 | --- | --- | --- | --- |
 | As it was | 93 to 254 | 71 to 159 | 20 to 27 |
 | A stripe stays with its taker | 35 to 109 | -52 to 119 | 19 to 25 |
-| Metered members link fully | 1 to 12 | -42 to 106 | 19 to 24 |
-| Both, and relays first | 0 to 9 | -42 to 56 | 20 to 25 |
+| **Metered members link fully** | 1 to 12 | -42 to 106 | 19 to 24 |
+| Both, and relays first (below) | 0 to 9 | -42 to 56 | 20 to 25 |
 
 The first way of keeping stripes in place gave each taker a run of them. A short bundle's pieces are consecutive, so they shared one taker, and under loss the others' p99 rose from about 300 to 400 ms.
-The rule that stayed deals in turn as before, and only favours the last taker.
+The second way dealt in turn as before, and only favoured the last taker by 0.9 of a stripe. [The patch](dealt-stripes.patch) has it.
 
 Full links were not enough. The case has 17 members with its keepers, and the census puts that above 18 in about one run of five. With that forced, on real nodes and crowded cores:
 
 | Rule | Gap of each run, ms |
 | --- | --- |
-| As it was | 15, 16, 24, 24, 27, 46 |
+| As it was | 11 to 47 in 14 runs, with a median of 24 |
 | Deal to relays before leaves | 4, 10, 14, 18, 22, 45 |
-| **A stripe stays with its taker** | -27, -16, 0, 3, 3, 10, 14, 44, 44 |
+| A stripe stays with its taker | -27, -16, 0, 3, 3, 10, 14, 44, 44 |
 | Both | -11, -2, 0, 7, 10, 10 |
+| **Outside a small channel, a metered member orders every stripe** | -1, -1, 0, 2, 5, 7, 13, 18 |
 
-Relays first lost although it is the best here. Where every uplink is overloaded it leaves the leaves' unused. On one seed of eight, a quiet channel beside such a stream waited 1.0 to 1.1 s in place of 0.5 to 0.6.
+Two more runs each of the first and last met a stall of the machine, and had gaps of -158 to -345.
+
+Keeping stripes in place was merged, and taken out again. Over 40 drawn lossy worlds of 20 to 400 members it raised the geometric mean of p99 over par from 1.40 to 1.52, mostly after cold starts and partitions.
+The likely reason is that a moving deal makes members order more than they need, which covers losses.
+
+Relays first lost too. Where every uplink is overloaded it leaves the leaves' unused. On one seed of eight, a quiet channel beside such a stream waited 1.0 to 1.1 s in place of 0.5 to 0.6.
 
 ## What it costs
 
