@@ -23,6 +23,20 @@ func TestChannelThatIsShortOfCPUSettlesOnceTheLoadEnds(t *testing.T) {
 // Each phone has about half the CPU that the stream takes.
 func TestSleepersThatAreShortOfCPULeaveTheirMessagesToTheKeepers(t *testing.T) {
 	t.Parallel()
+	settleSleepers(t, "4ms", "")
+}
+
+func TestSleepersWhoseKeepersStallLeaveTheirMessagesToANewCrew(t *testing.T) {
+	t.Parallel()
+	rep := settleSleepers(t, "1ms", `{ kind = "pause", at = "4s", for = ["15s", "15s"], count = 3, who = "keepers" }`)
+	if wait := rep.Channels[0].WaitMS.P50; wait > 5000 {
+		t.Errorf("the median wait is %v ms, so the channel has waited for its keepers", wait)
+	}
+}
+
+// settleSleepers runs a busy channel whose phones take so long for a packet, and whose keepers take no time.
+func settleSleepers(t *testing.T, packet, faults string) *report.Report {
+	t.Helper()
 	s, err := scenario.Parse([]byte(`
 		name = "sleepers-short-of-cpu"
 		seed = 1
@@ -31,7 +45,8 @@ func TestSleepersThatAreShortOfCPULeaveTheirMessagesToTheKeepers(t *testing.T) {
 		settle = "70s"
 		participants = 160
 		keepers = 3
-		phone = { packet = "4ms" }
+		phone = { packet = "` + packet + `" }
+		faults = [` + faults + `]
 		network = { nat = 0.8 }
 		sleep = { share = 0.9, cold_share = 0.5 }
 		channels = [{ members = [160, 160], rate = [200.0, 200.0], author_skew = 0.5, keepers = 3 }]`))
@@ -59,4 +74,5 @@ func TestSleepersThatAreShortOfCPULeaveTheirMessagesToTheKeepers(t *testing.T) {
 	if rep.Promises != (report.Promises{}) || rep.Unconfirmed > 0 {
 		t.Errorf("%+v, and %d are unconfirmed", rep.Promises, rep.Unconfirmed)
 	}
+	return rep
 }

@@ -93,15 +93,15 @@ func (e *Election) fill(now mono.Time, crew [frame.CrewSize]netip.AddrPort) [fra
 
 // lead issues a roster with this member as carrier.
 func (e *Election) lead(now mono.Time, crew [frame.CrewSize]netip.AddrPort) {
-	e.issue(now, frame.Roster{Carrier: e.self(), Copies: e.copies(), Crew: e.fill(now, crew)})
+	e.issue(now, frame.Roster{Carrier: e.self(), Copies: e.copies(now), Crew: e.fill(now, crew)})
 }
 
 // copies returns how many copies of a message it takes for about 99% to reach this member at the first try, or
 // fewer if they fill its downlink.
-func (e *Election) copies() int {
+func (e *Election) copies(now mono.Time) int {
 	switch c := e.crew; {
 	case c == nil:
-	case e.Member.Loss() < 0.005:
+	case e.Member.Loss() < 0.005 || now < c.frugalUntil:
 		return 1
 	case c.intake.fullness > roomy && 2*e.Trip() > 3*e.Member.Standing(nil).Near, c.intake.fullness > roomy/2 && e.roster.Copies < frame.MaxCopies:
 		return frame.MaxCopies - 1
@@ -116,7 +116,7 @@ func (e *Election) reviewCrew(now mono.Time) {
 		return
 	}
 	crew := e.improved(now)
-	stale := e.copies() != e.roster.Copies && (e.copies() > 1 || age >= 2*settling)
+	stale := e.copies(now) != e.roster.Copies && (e.copies(now) > 1 || age >= 2*settling)
 	// A nominee lets the election end first. A new term would start it again.
 	if (crew != e.roster.Crew || stale) && age >= min(e.pause(), slowBeat) {
 		e.lead(now, crew)
