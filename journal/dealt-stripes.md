@@ -47,7 +47,7 @@ Relays first lost too. Where every uplink is overloaded it leaves the leaves' un
 
 ## What it costs
 
-With 10 of 12 phones metered and 10-20% loss, all stripes pass through one or two members. The metered phones' p99 rose from 330-563 to 513-586 ms, and their upload fell from 103-227 to 108-132 kbit/s.
+With 10 of 12 phones metered and 10-20% loss, all stripes pass through one or two members. The metered phones' p99 rose from 330-563 to 513-586 ms, and their upload fell from 103-227 to 114-132 kbit/s.
 They probably used to relay for each other. With all 12 metered, at 100 messages a second, full links took the p99 from 410-508 to 330-379 ms.
 
 A member behind a symmetric NAT still cannot link to every taker, and orders what it lacks.
