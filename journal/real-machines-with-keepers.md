@@ -86,3 +86,19 @@ Half of that served the mesh: phones that gave up on a keeper dialled it as a ne
 **Run 12, at 81893d5, held every promise** in 54 million deliveries, and every message was kept. It had a warm-up of 80 s, the file's `settle` of 180 s, and `--keeper-uplink 150`, which is about what these machines can send.
 The last delivery waited 96 s, for a sleeper. The busy channel had a median of 239 ms and a p99 of **1,520** (500), with its worst seconds while a keeper was dead.
 The median machine was 61% busy, and the worst took its packets 81 ms late. So the whole gets its 256 machines.
+
+## On 256 machines
+
+At 73fb9e5, on seed 7, with every machine that we were given. Keepers had `--keeper-uplink 150`.
+
+| Run | Load | Result | Median / worst machine busy | Their packets late, ms |
+| --- | --- | --- | --- | --- |
+| 13 | `kestrel-asleep.toml` unchanged: 400,000 phones and 21 keepers | **The busy channel jammed.** 180 s after the load, 207 of 368 million pairs had not arrived, and 3,530 messages were unconfirmed. 23 pushes were not made. | 65 / 74% | 15 / 283 |
+| 14 | 20,000 members; a tenth is cut off for 12 s | Every promise held. The p99 was 657 ms. Those not hit had at most **934 ms** in any second, at up to 299 packets a second. The catch-up's p99 was 5.2 s. | 57 / 80% | 1 / 52 |
+| 15 | 20,000 members with keepers; half die for 10 s | Every promise held. The p99 was 641 ms. Those not hit had 688 ms at the death, and **1,180** at the return, at up to 687 packets. The catch-up's p99 was 7.1 s. | 49 / 78% | 2 / 24 |
+
+So the answers are yes for the heal, yes for the death but not for the return, and no for the whole network.
+
+In run 13, beside the file's own kills, one machine lost power at 18 s for 6 s, one was killed at 31 s for 10 s, one was paused at 41 s for 7 s, and twelve were cut off at 50 s for 12 s.
+Nothing was duplicated, reordered, falsely confirmed, falsely synced or wrongly called missing. The other channels delivered nearly everything, with live medians of 0.2-0.6 s and p99s of 22-24 s.
+The joins, which drained in 55 s at a seventh, were still filling the machines when the sending began. The median wait was 2.6 s in the first second, before any fault.
