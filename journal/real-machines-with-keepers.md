@@ -102,3 +102,5 @@ So the answers are yes for the heal, yes for the death but not for the return, a
 In run 13, beside the file's own kills, one machine lost power at 18 s for 6 s, one was killed at 31 s for 10 s, one was paused at 41 s for 7 s, and twelve were cut off at 50 s for 12 s.
 Nothing was duplicated, reordered, falsely confirmed, falsely synced or wrongly called missing. The other channels delivered nearly everything, with live medians of 0.2-0.6 s and p99s of 22-24 s.
 The joins, which drained in 55 s at a seventh, were still filling the machines when the sending began. The median wait was 2.6 s in the first second, before any fault.
+Its profiles showed [two more causes](short-of-cpu.md), which are fixed. What is left of the budget does not pay for the whole again.
+**The last questions,** for 128 machines: does half of the network hold with those fixes, under the same faults? And the comparison with gossipsub, on 64 machines each.
