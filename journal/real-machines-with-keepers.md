@@ -104,3 +104,34 @@ Nothing was duplicated, reordered, falsely confirmed, falsely synced or wrongly 
 The joins, which drained in 55 s at a seventh, were still filling the machines when the sending began. The median wait was 2.6 s in the first second, before any fault.
 Its profiles showed [two more causes](short-of-cpu.md), which are fixed. What is left of the budget does not pay for the whole again.
 **The last questions,** for 128 machines: does half of the network hold with those fixes, under the same faults? And the comparison with gossipsub, on 64 machines each.
+
+## Half of the network
+
+**Run 16, at c0ae9a1, held every promise** in 190 million deliveries to 200,000 phones, and every message was kept. It had 11 keepers, the file's timings, and 125 of 128 machines, without the three slowest.
+One machine lost power at 18 s for 6 s, one was killed at 33 s for 6 s, one was paused at 43 s for 5 s, and six were cut off at 52 s for 11 s.
+The median machine was 54% busy and the worst 79%, and their packets were 2 and 150 ms late. The joins drained in about 90 s.
+
+| p99, ms | Busy channel | The next three kinds | Smallest channels | Targets |
+| --- | --- | --- | --- | --- |
+| Wait | **6,930** | 2,687, 2,068 and 4,293 | **5,554** | 500; 800 in the smallest |
+| Confirmed | 113,508 | 770-1,253 | 643 | 1,000 in the smallest |
+| Wake | **Did not end;** the median was 10,322 | 516-1,221 | 477 | 5,000; 1,200 |
+| Push | | | 850 | 1,000 |
+
+The slow waits were not the faults' doing. For 25 s after nine in ten phones fell asleep, those not hit had a p99 of 8-16 s. From 36 s on they had 410-510 ms in the seconds that I sampled, one in three.
+The busy channel's sleepers were served slowly: its last delivery waited 193 s, of the 240 that the run allows. So there was little to spare, and **this does not show that the whole would hold.**
+
+## Against gossipsub
+
+`bench/scenarios/two-thousand.toml` with a `settle` of 15 s, at c0ae9a1, on seeds 71 to 73, with a process for each phone. The two ran at once on 62 machines each, and swapped machines after each seed.
+Gossipsub had the mesh that is nearest to Skein in bytes: `id=8,batch=20ms,lazy=0,degree=5,max=6,dials=12,score=false`.
+
+| System | p50, ms | p99, ms | Bytes a delivery | CPU s a million | Most MB | Lost | Out of order | Median / worst machine busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Skein | 274 / 287 / 265 | 374 / 425 / 358 | 555 / 539 / 554 | 175 / 173 / 164 | 30-31 | none | none | 41-42 / 74-80% |
+| Gossipsub | 457 / 468 / 447 | 731 / 752 / 717 | 624 / 624 / 617 | 230 / 224 / 217 | 44-46 | 2% | 20-21% | 50-54 / 83-87% |
+
+Skein has 0.50-0.57 of its p99, where the aim was half, and 0.75-0.77 of its CPU, which misses the aim of half. Gossipsub loses what is sent while a phone is down.
+Skein delivers that later, so over all delivered pairs its p99 is the worse: 3.3-3.6 s against 0.7-0.8.
+
+Runs 10 to 16 and this comparison took 825 core-hours.
