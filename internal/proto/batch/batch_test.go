@@ -146,6 +146,22 @@ func TestBundleCitesTheLastFewOfItsStream(t *testing.T) {
 	}
 }
 
+func TestRefusedAuthorDoesNotWaitForACrowdThatIsFarBehind(t *testing.T) {
+	c := newCarrier()
+	for author := range 100 {
+		c.hand(2+author, c.write(2+author, 10), 0)
+		c.run(200 * time.Millisecond)
+	}
+	var ack, queued frame.Ack
+	for i := 0; i < 400 && ack.Outcome != frame.Refused; i++ {
+		queued = ack
+		ack, _ = c.hand(1, c.write(1, 800), 0)
+	}
+	if ack.Outcome != frame.Refused || queued.Credit.Wait-ack.Credit.Wait < 15*time.Second {
+		t.Errorf("a message in the pool hears %+v, and the next %+v", queued, ack)
+	}
+}
+
 func TestBacklogNeitherDelaysNorCrowdsOutOthers(t *testing.T) {
 	c := newCarrier()
 	var ack frame.Ack
