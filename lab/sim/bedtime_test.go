@@ -17,9 +17,10 @@ func TestMembersStayLiveWhenNineInTenFallAsleepAtOnce(t *testing.T) {
 		settle = "45s"
 		participants = 900
 		keepers = 3
+		introducers = 1
 		network = { nat = 0.8, symmetric_nat = 0.25 }
-		sleep = { share = 0.9 }
-		channels = [{ members = [900, 900], rate = [2.0, 2.0], author_skew = 0.5, keepers = 3 }]`)
+		sleep = { share = 0.9, look_every = "20m", cold_share = 0.5 }
+		channels = [{ members = [900, 900], rate = [4.0, 4.0], author_skew = 0.5, keepers = 3 }]`)
 	if rep.Promises != (report.Promises{}) {
 		t.Errorf("%+v", rep.Promises)
 	}
