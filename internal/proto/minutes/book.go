@@ -39,6 +39,7 @@ type Book struct {
 	// unsaved holds the records that count and are not stored, and own those that the settings have.
 	unsaved, own []*record.Record
 	// signed holds those that the last write made count. Unsaved ones may have come before them, and voided them.
+	// After a start it holds those of a write that may have failed.
 	signed []*record.Record
 	// changes holds those that are stored, in order, and untold the next.
 	changes []Change
@@ -59,14 +60,17 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 		case entryRecord:
 			if r, err := record.Parse(channel, slices.Clone(body)); err == nil { // or one record would keep the whole file in memory
 				b.untold.cover(b.Add(r))
+				b.signed = append(b.signed, r)
 			}
 		case entryChange:
 			change := readChange(body)
 			b.EndsAt(change.After)
 			b.note(change)
-			b.untold, unsure = Change{}, change
+			if b.untold, unsure = (Change{}), change; files.Size > 0 { // otherwise only one file may have it
+				b.signed = nil
+			}
 		case entryTold:
-			unsure = Change{}
+			unsure, b.signed = Change{}, nil
 		case entryErased:
 			b.unerased = nil
 		}

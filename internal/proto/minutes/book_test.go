@@ -137,6 +137,20 @@ func TestAnAppIsToldNoVerdictThatACrashCouldTakeBack(t *testing.T) {
 	}
 }
 
+// The next start may not find the ban, and no change would then bring the message back.
+func TestABanFromAFailedWriteHidesNothingAfterAStartUntilItIsStored(t *testing.T) {
+	d := newDesk()
+	grant := record.Draft{Kind: record.Grant, Subject: wire.Key{7}, Role: record.Writer}.Sign(wire.ChannelID{}, owner)
+	h := policy.Header{Seat: policy.Seat{Author: wire.Key{7}, Under: grant.ID.Ref()}}
+	d.write(0, nil, grant)
+	d.write(0, errors.ErrUnsupported, ban(7))
+	d.restart()
+	before := d.ForApp(h).Stands(h)
+	if d.write(1, nil); !before || d.ForApp(h).Stands(h) {
+		t.Errorf("the message stands before the write: %t, and after: %t", before, d.ForApp(h).Stands(h))
+	}
+}
+
 func TestAMemberWritesOnlyUnderAStoredGrant(t *testing.T) {
 	d, self := newDesk(), wire.Key{7}
 	first := record.Draft{Kind: record.Grant, Subject: self, Role: record.Writer}.Sign(wire.ChannelID{}, owner)
