@@ -85,3 +85,8 @@ A wiped member that is catching up names old heads and cites them. The member fr
 
 Dropping them would pass, but lets a neighbour's cut keep a message out of a log. Following only dated runs gave 72 and 105 such messages, against 123 and 203. It still failed, and was not kept.
 `retention_never_settles` passed 2 runs of 2.
+
+## A stream does not prove a height
+
+In drawn seed 95018539 at size 3, a folder was rolled back from height 27. A stream reached it within 1.4 s, so it wrote at height 16 with no date, and 15 members from now marked that new message late.
+A message is now dated until the member's first round has ended, stream or not.
