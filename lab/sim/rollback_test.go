@@ -100,3 +100,19 @@ func TestNewMessageAfterARestoreFollowsOneThatOnlyAnAbsentMemberHolds(t *testing
 	cat.hears(3*time.Minute, first, second)
 	s.expect(slices.Index(cat.log, first) < slices.Index(cat.log, second), "Cat has them in the order in which Ann sent them")
 }
+
+// The stream may be that of others who are behind, so only a round shows that the folder is past all that it has written.
+func TestAMessageIsDatedUntilTheFirstRoundHasEndedThoughAStreamFlows(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	people := s.gather(4)
+	phone := people[0]
+	s.chatter(busyRate, people[1:3]...)
+	s.wait(5 * time.Second)
+	phone.kill()
+	people[3].kill() // the round waits 3 s for it
+	phone.restart()
+	s.wait(2 * time.Second)
+	s.expect(phone.channel.Unconfirmed(phone.say("early")).Date > 0, "the first has a date")
+	s.wait(10 * time.Second)
+	s.expect(phone.channel.Unconfirmed(phone.say("later")).Date == 0, "a later one needs none")
+}
