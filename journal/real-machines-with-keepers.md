@@ -118,7 +118,7 @@ The median machine was 54% busy and the worst 79%, and their packets were 2 and 
 | Wake | **Did not end;** the median was 10,322 | 516-1,221 | 477 | 5,000; 1,200 |
 | Push | | | 850 | 1,000 |
 
-The slow waits were not the faults' doing. For 25 s after nine in ten phones fell asleep, those not hit had a p99 of 8-16 s. From 36 s on they had 410-510 ms in the seconds that I sampled, one in three.
+The slow waits began before any machine failed. For 25 s after nine in ten phones fell asleep, those not hit had a p99 of 8-16 s. From 36 s on they had 410-540 ms.
 The busy channel's sleepers were served slowly: its last delivery waited 193 s, of the 240 that the run allows. So there was little to spare, and **this does not show that the whole would hold.**
 
 ## Against gossipsub
