@@ -80,3 +80,13 @@ In the first second, about 280 packets are the stream's and 260 the new links': 
 So a second with no history at all has about 550.
 
 On two fresh seeds at 500 members, the return took 581 and 682 packets a second (target 600), and the catch-up 12.2 and 12.4 s (10). So the ration costs the crowd some time.
+
+## A catch-up of 32 s
+
+At 1,600 members six simulated runs of six took 31.5 to 32.1 s, so the old carrier was not the whole story. We first guessed that something waited for the stream's end, which comes 30 s after the return.
+
+The crowd's first hand-overs make the stream look 19 s late to the carrier, which put that in the wait that it states. An author asks again after one and a half times that, or 30 s at most.
+That is harmless for a message in the pool. But only a large crowd fills the pool, and a refused message was told the same. It is now told only how long it takes to make room.
+
+With 320 members, a smaller pool and a carrier that may not make way, the catch-up fell from 17.4 to 10.3 s (simulated, one seed, with a load that ends 13 s after the return).
+Two earlier trials showed little: in one the stream never looked late, and in the other a new carrier had everything handed over afresh.

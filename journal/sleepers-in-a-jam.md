@@ -83,3 +83,7 @@ And a kill closed the app's record before it unplugged the disk, so a send slipp
 ## Not cured
 
 When nine in ten fall asleep in one instant, some of the rest wait 6 s for the next message (simulated, 900 members, before and after alike). We suspect islands, and did not trace it.
+`lab/sim/bedtime_test.go` measures it.
+
+With all of the above, 200,000 real phones kept every promise. But in their busy channel a wake's median was 10 s, and a confirmation's p99 114 s.
+The second is probably the price named above: a writer that sleeps before it has caught up stays unconfirmed until a later wake. Confirming a kept message before its author's log has it would cure that, and was not built.
