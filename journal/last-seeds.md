@@ -36,3 +36,8 @@ A pinned seed soon stops reaching its setting, since any change of timing draws 
 ## What is thin
 
 Only 11 of the 20,000 seeds made a second try after a rejoin, and 2 after `NewDevice`, against 244 after a restore and 1,314 after a snapshot. No seed draws a keeper's retention or quota.
+
+## A second run
+
+On c986e7f, 20,000 further seeds of the same mix ran from 97,000,000, and 1 failed. In `--no-carriers --seed 97016653` a member on its first join passed an ID that all its neighbours had given up, 14 s before its `GiveUpAfter` was over.
+That is the rule of `wasTrimmed`, which the simulator's check of the timer does not know. The check was left as it is, and the seed is an expected failure.
