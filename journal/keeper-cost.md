@@ -87,6 +87,12 @@ The result looked the same: a p99 of 10 s, and many wakes failed. Part of that w
 
 So the failures are wakes that a starved keeper had put off for over 10 s. Nothing in the keeper was changed for this.
 
+### Packing with nobody to spread to
+
+Once keepers packed the deposits of a channel that gets 25 a second, the benchmark's busiest channels were packed too, though no phone was linked. Each seat waited its turn, and the messages' p99 rose to over 300 ms.
+I tried packing a channel that is not large only while a phone is linked. With 400 wakes and 1,500 messages a second, one run each, that p99 fell from 349 to 3.4 ms, and the keeper's cores from 0.49 to 0.41.
+It is not in, since 60 visitors that wrote at once then left a log with 60 heads. Whether packing also causes the slow wakes under the full load is not known.
+
 ### More than one mutex
 
 | Option | Why not |

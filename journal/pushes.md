@@ -72,3 +72,8 @@ A phone that sleeps before any keeper has its subscription still gets no push un
 We found the last by reading, while looking for the first. Three tries at showing the first with whole nodes passed on the old code, so its test scripts the sibling's answers.
 
 **A banned phone's `Subscribe` timed out** if only one keeper answered, since a refusal took two. One is now enough if no other has accepted and the call is stuck, and so is the phone's own knowledge of its ban.
+
+## Slow deliveries
+
+Three runs of `pockets` with 1,000 phones (simulated, seeds 212-214) met all targets. Two phones that never sleep waited long all the same: one for 12 s, just after a keeper's wipe, and one for 20 s, soon after the sleepers had first left.
+Both look like a listener whose neighbours have gone silent. We did not trace them further.
