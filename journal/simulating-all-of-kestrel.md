@@ -97,3 +97,9 @@ Not built: links that stand only while a kept channel is busy. A member of 2,000
 But standing links are what lets `peak-kept.toml` start from silence.
 
 The models also showed [a stall in the product](helpers.md#passes-that-deepened-for-nothing).
+
+## At full size again
+
+Seed 80108, with a limit of 90 GB, on a shared machine. Two starts were ended within the first 12 simulated seconds, to take in that cure or to get more of the cores.
+
+The next, at 0044aa5c, **was lost 15 s into the sending,** when other work filled the machine's memory. Its warm-up had taken 15,700 CPU s, with 60 GB live at most. The collector had taken 7% of the cores' time.
