@@ -102,4 +102,22 @@ The models also showed [a stall in the product](helpers.md#passes-that-deepened-
 
 Seed 80108, with a limit of 90 GB, on a shared machine. Two starts were ended within the first 12 simulated seconds, to take in that cure or to get more of the cores.
 
-The next, at 0044aa5c, **was lost 15 s into the sending,** when other work filled the machine's memory. Its warm-up had taken 15,700 CPU s, with 60 GB live at most. The collector had taken 7% of the cores' time.
+The next, at 0044aa5c, **was lost 15 s into the sending,** when other work filled the machine's memory. Its warm-up had taken 15,700 CPU s, with 61 GB live at most. The collector had taken 7% of the cores' time.
+
+The last, at be02ed68, had about 14 cores. **It missed the 30 minutes, and had given no verdict** 9 s after the last sleeper had risen, when it was not yet at rest.
+
+| Simulated | Minutes | CPU s | Live GB |
+| --- | --- | --- | --- |
+| 2m03s, just after the warm-up | 20 | 15,200 | 32 |
+| 3m02s, just after the sending | 27 | 20,900 | 41 |
+| 3m20s, when the first to rise join their meshes | 30 | 23,800 | 55 |
+| 3m25s, which had taken the first try 41,000 CPU s and 71 GB | 33 | 26,400 | 64 |
+| 3m30s, when all have risen | 38 | 32,600 | 74 |
+| 3m39s | 50, and a pause of 9 | 44,900 | 82, and 99 resident |
+
+I had predicted 64 GB live at the end. From 3m29s the heap was over its limit again, and a simulated second cost about 1,400 CPU s. So the bound on garbage only put that off.
+Links are the largest item by then. Nothing shows whether the busy channel was still catching up or had jammed, as it did on real machines: the models had a tenth of its members.
+
+A run that is ended is not judged. It should be, for the promises that need no settling and for the waits, and its progress should say what is not at rest. Either would have saved most of this run.
+
+`kestrel.toml` was not run on this code.
