@@ -97,14 +97,6 @@ func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
 	return inv, cmp.Or(err, inv.Check())
 }
 
-// admitFleet makes a fleet's key a reader of an owned channel, unless it has a role.
-func (c *Channel) admitFleet(ctx context.Context, fleet wire.Key) error {
-	if !query(c, func(inner *engine.Channel) bool { return !inner.MayServe(fleet) }) {
-		return nil
-	}
-	return c.Admin().sign(ctx, func(s policy.Signer) ([]record.Draft, error) { return s.Grant(fleet, record.Reader) })
-}
-
 func (a Admin) move(introducers []string) error {
 	addrs, names, err := hosts.ParseIntroducers(introducers)
 	if err != nil {
