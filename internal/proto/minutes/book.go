@@ -3,6 +3,7 @@
 package minutes
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -23,6 +24,8 @@ const (
 	entryTold
 	// entryErased says that the store has erased what the changes before it name.
 	entryErased
+	// entrySigned has the count of the records that follow it, which were signed here and count only together.
+	entrySigned
 )
 
 // Book is those records. One from a neighbour counts at once, so that a ban shuts a key out on a full disk too. One that
@@ -36,6 +39,8 @@ type Book struct {
 	codec   wire.Codec
 	// size is that of the files, or 0 if they are to be written anew.
 	size int64
+	// damaged is true from a start that found a file torn, damaged or missing, until both have been written anew.
+	damaged bool
 	// unsaved holds the records that count and are not stored, and own those that the settings have.
 	unsaved, own []*record.Record
 	// signed holds those that the last write made count. Unsaved ones may have come before them, and voided them.
@@ -53,7 +58,8 @@ type Book struct {
 
 // Open returns the book that files hold, on a new state. Own are the records of the member's settings, which are trusted.
 func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*record.Record, files folder.Records) *Book {
-	b := &Book{State: state, channel: channel, codec: codec, size: files.Size, own: own}
+	files = withoutTornCall(files)
+	b := &Book{State: state, channel: channel, codec: codec, size: files.Size, damaged: files.Size == 0 && len(files.Entries) > 0, own: own}
 	var unsure Change
 	for _, entry := range files.Entries {
 		switch body := entry[1:]; entry[0] {
@@ -80,6 +86,16 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 		b.Take(r, true)
 	}
 	return b
+}
+
+// withoutTornCall leaves out the records of a call that a crash has cut short. Half of a ban's list would void the other half.
+func withoutTornCall(files folder.Records) folder.Records {
+	for i, entry := range files.Entries {
+		if count, _ := binary.Uvarint(entry[1:]); entry[0] == entrySigned && count >= uint64(len(files.Entries)-i) {
+			return folder.Records{Entries: files.Entries[:i]}
+		}
+	}
+	return files
 }
 
 // Take adds a record if it is new and good. One that is void or over its signer's quota is taken only if needed.
@@ -129,10 +145,17 @@ func (b *Book) OwnRole(key wire.Key) (record.Role, record.ID) {
 func (b *Book) Bytes() int64 { return 2 * b.size }
 
 // Dirty reports whether there is something to write.
-func (b *Book) Dirty() bool { return len(b.unsaved) > 0 || !b.untold.empty() || b.told || b.erased }
+func (b *Book) Dirty() bool {
+	return len(b.unsaved) > 0 || !b.untold.empty() || b.told || b.erased || b.damaged
+}
 
 // Changing reports whether verdicts have changed that no Change tells of yet.
 func (b *Book) Changing() bool { return b.telling || !b.untold.empty() }
+
+// Storing is Changing, and also true while a record other than a join counts that is not stored.
+func (b *Book) Storing() bool {
+	return b.Changing() || slices.ContainsFunc(b.unsaved, func(r *record.Record) bool { return r.Kind != record.Join })
+}
 
 // Write is one write of the files.
 type Write struct {
@@ -167,6 +190,9 @@ func (b *Book) Begin(end store.Position, tag uint64, signed []*record.Record) *W
 		b.untold, b.telling = Change{}, true
 		w.Entries = append(w.Entries, w.Change.entry())
 	}
+	if len(signed) > 1 {
+		w.Entries = append(w.Entries, binary.AppendUvarint([]byte{entrySigned}, uint64(len(signed))))
+	}
 	w.addRecords(signed)
 	return w
 }
@@ -188,7 +214,7 @@ func (b *Book) Finish(w *Write, size int64, err error) {
 		}
 		return
 	}
-	b.size, b.erased = size, b.erased && !w.erased
+	b.size, b.erased, b.damaged = size, b.erased && !w.erased, false
 	b.unsaved, b.told = slices.Clone(b.unsaved[len(w.Saved):]), w.Change != nil
 	if w.Change != nil {
 		b.note(*w.Change)

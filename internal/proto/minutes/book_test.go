@@ -178,3 +178,33 @@ func TestARecordThatADemotionOvertakesNeverCountsForTheApp(t *testing.T) {
 		t.Error("a ban hides a message, and no change will say that it has lapsed")
 	}
 }
+
+func TestTheRecordsOfOneCallCountOnlyTogether(t *testing.T) {
+	for lost := range 4 {
+		d := newDesk()
+		d.write(0, nil, ban(9))
+		d.write(0, nil, ban(1), ban(2), ban(3))
+		d.files.Size -= int64(lost)
+		d.files.Entries = d.files.Entries[:d.files.Size]
+		for range 2 { // later entries must not complete the call
+			if d.restart(); d.Knows(wire.Key{1}) != (lost == 0) || !d.Knows(wire.Key{9}) {
+				t.Errorf("with %d records lost, the call's first counts: %t, and an earlier call: %t", lost, d.Knows(wire.Key{1}), d.Knows(wire.Key{9}))
+			}
+			d.write(0, nil, ban(4), ban(5))
+		}
+	}
+}
+
+func TestFilesThatDifferAreWrittenAnewWithNoNewRecord(t *testing.T) {
+	d := newDesk()
+	for d.write(0, nil, ban(1)); d.Dirty(); {
+		d.write(0, nil)
+	}
+	d.files.Size = 0
+	if d.restart(); !d.Dirty() {
+		t.Fatal("the damaged copy stays as it is")
+	}
+	if d.write(0, nil); d.Dirty() {
+		t.Error("one write is not enough")
+	}
+}
