@@ -56,7 +56,9 @@ type Exchange struct {
 	unfounded map[policy.Seat]bool
 	// lapsed holds when each post first came erased on account of a void Redact.
 	lapsed map[wire.PostID]mono.Time
-	tag    uint64
+	// refused holds the long records that answers have brought in vain.
+	refused map[record.ID]bool
+	tag     uint64
 	// digests holds those of the tiers, or 0 where one has yet to be worked out.
 	digests [record.Tiers]uint64
 	// joinsAt is when the joins may next be compared.
@@ -65,7 +67,7 @@ type Exchange struct {
 
 // New returns an exchange with no links.
 func New(config Config) *Exchange {
-	return &Exchange{Config: config, needed: map[policy.Header]*need{}, due: mono.Never}
+	return &Exchange{Config: config, needed: map[policy.Header]*need{}, refused: map[record.ID]bool{}, due: mono.Never}
 }
 
 // Admitted returns the links on which both ends have a role. The slice is valid until the next Admit or Expel.

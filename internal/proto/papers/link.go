@@ -99,7 +99,9 @@ func (e *Exchange) added(now mono.Time, records []*record.Record, fanout int) {
 			}
 			continue
 		}
-		clear(e.digests[:])
+		if clear(e.digests[:]); r.Tier() == record.OfOwner {
+			clear(e.refused)
+		}
 		for _, p := range e.peers {
 			e.announce(p, r.ID, now)
 			clear(e.links.At(p).compared[r.Tier()+1:]) // what was refused there may stand now

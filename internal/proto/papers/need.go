@@ -37,7 +37,17 @@ func (e *Exchange) addNeed(now mono.Time, h policy.Header, from *mesh.Peer) {
 	if e.needed[h] == nil && len(e.needs) < maxNeeds {
 		n := &need{Header: h, from: from, due: now}
 		e.needed[h], e.needs, e.due = n, append(e.needs, n), now
+		if h.Post != (wire.PostID{}) { // a void Redact may do
+			clear(e.refused)
+		}
 	}
+}
+
+func (e *Exchange) met(n *need) bool {
+	if n.Post == (wire.PostID{}) {
+		return e.State.HasPass(n.Seat)
+	}
+	return e.State.Excuses(n.Header)
 }
 
 func (n *need) scope() frame.Scope {
@@ -68,11 +78,10 @@ func (e *Exchange) tickNeeds(now mono.Time) {
 		if n.pull != nil && n.pull.ended {
 			n.pull, n.due = nil, now.Add(retryPause(n.pull.from, n.tries-1))
 		}
-		ofPass := n.Post == wire.PostID{}
 		switch {
 		case n.pull != nil || len(e.pulls) >= maxPulls:
 			return false
-		case ofPass && e.State.HasPass(n.Seat) || !ofPass && n.tries > 0:
+		case e.met(n) || n.Post != (wire.PostID{}) && n.tries > 0:
 		case n.tries == needTries:
 			unfounded = append(unfounded, n.Seat)
 		default:

@@ -26,8 +26,9 @@ const (
 	// A bundle waits for the last of dozens of passes, so those are asked for again before an answer is due: every half
 	// round trip, and at most every leastHaste.
 	leastHaste = 30 * time.Millisecond
-	// A pull leaves a long record to one that is further on with it, for up to yielding.
-	yielding = 5 * time.Second
+	// A pull leaves a long record to one that is further on with it. If that asks another neighbour, it does so for yielding,
+	// and for slowestPart more with each part that has come.
+	yielding, slowestPart = 5 * time.Second, 50 * time.Millisecond
 )
 
 type purpose uint8
@@ -69,6 +70,11 @@ type download struct {
 	// due holds when each part is asked for again, or mono.Never once it has come.
 	due  []mono.Time
 	came int
+	// long is true once it is known to have more than fewParts. Its first part came at beganAt.
+	long    bool
+	beganAt mono.Time
+	// parsed is the record, once any pull has it.
+	parsed *record.Record
 }
 
 func (e *Exchange) begin(now mono.Time, from *mesh.Peer, why purpose) *pull {
@@ -128,17 +134,37 @@ func (e *Exchange) receiveListing(now mono.Time, from *mesh.Peer, f frame.Listin
 	}
 }
 
+// downloads reports whether a pull is putting a record together from a neighbour's parts.
+func (e *Exchange) downloads(from *mesh.Peer, id record.ID) bool {
+	return slices.ContainsFunc(e.pulls, func(j *pull) bool {
+		if j.from != from || j.ended {
+			return false
+		}
+		d := j.find(id)
+		return d != nil && d.raw != nil
+	})
+}
+
+// receivePart gives a part of a long record to only one of a neighbour's pulls. Parts from different neighbours are never
+// mixed, or a banned key could spoil the download of its ban.
 func (e *Exchange) receivePart(now mono.Time, from *mesh.Peer, f frame.Part) {
+	taken := f.Size > fewParts*frame.PartLen && e.downloads(from, f.ID)
 	for _, j := range e.pulls {
 		if j.from != from {
 			continue
 		}
 		d := j.find(f.ID)
-		if d != nil && d.raw == nil && j.bytes < heldBytes {
+		if d == nil {
+			continue
+		}
+		if d.long = f.Size > fewParts*frame.PartLen; d.long && d.raw == nil && taken {
+			j.heardAt = now
+		} else if d.raw == nil && j.bytes < heldBytes {
+			d.beganAt, taken = now, true
 			d.raw, d.due = make([]byte, f.Size), slices.Repeat([]mono.Time{mono.LongAgo}, (f.Size+frame.PartLen-1)/frame.PartLen)
 			j.bytes += f.Size
 		}
-		if d != nil && len(d.raw) == f.Size && d.due[f.Index] != mono.Never {
+		if len(d.raw) == f.Size && d.due[f.Index] != mono.Never {
 			copy(d.raw[f.Index*frame.PartLen:], f.Data)
 			d.due[f.Index], d.came, j.heardAt, e.due = mono.Never, d.came+1, now, now
 		}
@@ -147,14 +173,17 @@ func (e *Exchange) receivePart(now mono.Time, from *mesh.Peer, f frame.Part) {
 
 // advance takes what has come whole, and asks for more or ends the pull.
 func (e *Exchange) advance(now mono.Time, j *pull) {
+	for _, d := range j.wanted {
+		if d.came == len(d.due) && d.parsed == nil {
+			e.parse(now, d)
+		}
+	}
 	j.wanted = slices.DeleteFunc(j.wanted, func(d *download) bool {
-		if d.came < len(d.due) && !e.State.Has(d.id) {
+		if d.came < len(d.due) && d.parsed == nil && !e.State.Has(d.id) {
 			return false
 		}
-		if r, err := record.Parse(e.Channel, d.raw); err == nil && r.ID == d.id {
-			j.got = append(j.got, r)
-		} else {
-			j.bytes -= len(d.raw)
+		if j.bytes -= len(d.raw); d.parsed != nil {
+			j.got, j.bytes = append(j.got, d.parsed), j.bytes+len(d.parsed.Raw)
 		}
 		return true
 	})
@@ -169,6 +198,20 @@ func (e *Exchange) advance(now mono.Time, j *pull) {
 	}
 	e.askRanges(now, j)
 	e.askParts(now, j)
+}
+
+// parse takes a download that has all its parts. A long one serves every pull that wants the record.
+func (e *Exchange) parse(now mono.Time, d *download) {
+	r, err := record.Parse(e.Channel, d.raw)
+	if err != nil || r.ID != d.id {
+		return
+	}
+	d.parsed = r
+	for i := 0; d.long && i < len(e.pulls); i++ {
+		if same := e.pulls[i].find(d.id); same != nil {
+			same.parsed, e.due = r, now
+		}
+	}
 }
 
 func (e *Exchange) askRanges(now mono.Time, j *pull) {
@@ -220,15 +263,19 @@ func (e *Exchange) retryAt(now mono.Time, j *pull) mono.Time {
 }
 
 func (e *Exchange) yields(now mono.Time, j *pull, d *download) bool {
-	if len(d.due) <= fewParts || e.reached(now, j.beganAt.Add(yielding)) {
+	if !d.long {
 		return false
 	}
-	earlier := e.pulls[:slices.Index(e.pulls, j)]
-	if !slices.ContainsFunc(earlier, func(other *pull) bool {
+	earlier := true
+	if !slices.ContainsFunc(e.pulls, func(other *pull) bool {
+		if earlier = earlier && other != j; other.from == j.from {
+			return false
+		}
 		theirs := other.find(d.id)
-		return theirs != nil && theirs.came >= d.came && now.Sub(other.heardAt) < retryPause(other.from, 2)
+		return theirs != nil && theirs.raw != nil && (theirs.came > d.came || theirs.came == d.came && earlier) &&
+			now.Sub(other.heardAt) < retryPause(other.from, 2) && now.Sub(theirs.beganAt) < yielding+time.Duration(theirs.came)*slowestPart
 	}) {
-		return false
+		return d.raw == nil && e.downloads(j.from, d.id)
 	}
 	j.heardAt = now
 	e.retryAt(now, j)

@@ -13,15 +13,42 @@ import (
 
 // A member on a visit has no links. It puts all that it would ask a neighbour into one question to a keeper:
 //
-//	question  tiers | for each: depth, 16^depth digests[8] | count | for each need: kind of scope, about[32]
-//	answer    whole | the keeper's Digest[8] | for each record: length, record
+//	question  tiers | for each: depth, 16^depth digests[8] | count | for each need: kind of scope, about[32] | 1 | a sequel, if any
+//	answer    whole | the keeper's Digest[8] | for each record: length, record | length, 0, a sequel, if any
+//	sequel    tier | ID[20] | count, IDs
+//
+// An answer's sequel says where it has stopped, and names the long records that it has left out. The next question repeats
+// that, with only those which the asker lacks. So neither end remembers anything of the other. A question that lacks
+// the 1 is from a node that knows no sequels.
 
 const (
 	// A question cuts a tier into ranges of about rangeRecords, by up to questionDepth hex digits. It names up to questionNeeds.
 	rangeRecords, questionDepth, questionNeeds = 8, 2, 256
-	// answerBytes is about how much an answer holds.
-	answerBytes = 128 << 10
+	// takesSequels ends a question's needs, and sequelEntry begins an entry of an answer that is no record.
+	takesSequels, sequelEntry = 1, 0
+	// maxRefused bounds the long records that are remembered as not taken.
+	maxRefused = 1 << 15
 )
+
+// sequel is what is left of an answer: the records from an ID of a tier on, and some long ones before that.
+type sequel struct {
+	tier record.Tier
+	from record.ID
+	long []record.ID
+}
+
+func (s sequel) append(b []byte) []byte {
+	return record.AppendIDs(append(append(b, byte(s.tier)), s.from[:]...), s.long)
+}
+
+// readSequel returns the zero value, which is all of an answer, if r has none.
+func readSequel(r *wire.Reader) (s sequel) {
+	s.tier = record.Tier(r.Count(int(record.OfJoins)))
+	if r.Fill(s.from[:]); r.Err() == nil {
+		s.long = record.ReadIDs(r, maxLong)
+	}
+	return s
+}
 
 // Digest stands for all the standing records but the joins. It is never 0.
 func (e *Exchange) Digest() (digest uint64) {
@@ -36,7 +63,7 @@ func (e *Exchange) Digest() (digest uint64) {
 func (e *Exchange) Question(compare bool) []byte {
 	var scopes []frame.Scope
 	for i := 0; i < len(e.needs) && len(scopes) < questionNeeds && len(e.admitted) == 0; i++ {
-		if n := e.needs[i]; n.Post == (wire.PostID{}) && !e.State.HasPass(n.Seat) || n.Post != (wire.PostID{}) && !e.State.Excuses(n.Header) {
+		if n := e.needs[i]; !e.met(n) {
 			scopes = append(scopes, n.scope())
 		}
 	}
@@ -59,7 +86,7 @@ func (e *Exchange) Question(compare bool) []byte {
 	for _, scope := range scopes {
 		b = append(append(b, byte(scope.Kind)), scope.About[:]...)
 	}
-	return b
+	return append(b, takesSequels)
 }
 
 // Credentials returns the member's own papers as an answer, if a keeper could serve it without having seen its latest join.
@@ -67,59 +94,69 @@ func (e *Exchange) Credentials() []byte {
 	if !e.State.Rejoined(e.Self) {
 		return nil
 	}
-	return e.Answer(append([]byte{0, 1, byte(frame.ScopePapers)}, e.Self[:]...))
+	return e.encode(true, slices.DeleteFunc(e.State.Papers(e.Self), isLong))
 }
 
-// Answer answers the question of a key that has a role.
-func (e *Exchange) Answer(question []byte) []byte {
-	r, b := wire.NewReader(question), binary.BigEndian.AppendUint64([]byte{1}, e.Digest())
-	sent := map[record.ID]bool{}
-	send := func(ids []record.ID) {
-		for _, id := range ids {
-			if len(b) >= answerBytes {
-				b[0] = 0
-				return
-			}
-			if raw := e.State.Record(id).Raw; !sent[id] {
-				b, sent[id] = append(binary.AppendUvarint(b, uint64(len(raw))), raw...), true
-			}
-		}
-	}
-	for tier := range record.Tier(r.Count(int(record.OfJoins))) {
-		own, depth := e.State.Standing(tier), r.Count(questionDepth)
-		for prefix := range uint64(1) << (4 * depth) {
-			if some := inRange(own, depth, prefix); digestOf(some) != r.Uint64() && r.Err() == nil {
-				send(some)
-			}
-		}
-	}
-	for range r.Count(questionNeeds) {
-		scope := frame.Scope{Kind: frame.ScopeKind(r.Byte())}
-		if r.Fill(scope.About[:]); scope.Kind == frame.ScopePapers || scope.Kind == frame.ScopeRedactions {
-			send(e.inScope(scope))
-		}
-	}
-	return b
-}
-
-// TakeAnswer reports whether the answer has brought a record, and whether it was whole. Digest is the keeper's.
-func (e *Exchange) TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64) {
+// readAnswer splits one up. Rest is nil if it has no sequel.
+func readAnswer(answer []byte) (whole bool, digest uint64, raws [][]byte, rest *sequel) {
 	r := wire.NewReader(answer)
 	whole, digest = r.Byte() == 1, r.Uint64()
-	var got []*record.Record
 	for r.Len() > 0 {
-		if parsed, err := record.Parse(e.Channel, slices.Clone(r.Sized())); err == nil && !e.State.Has(parsed.ID) {
-			got = append(got, parsed)
+		if entry := r.Sized(); len(entry) > 0 && entry[0] == sequelEntry {
+			body := wire.NewReader(entry[1:])
+			rest = new(readSequel(&body))
+		} else {
+			raws = append(raws, entry)
+		}
+	}
+	return whole && r.Err() == nil, digest, raws, rest
+}
+
+// lacking returns those of a sequel's long records that are worth asking for.
+func (e *Exchange) lacking(rest *sequel) []record.ID {
+	if rest == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(rest.long), func(id record.ID) bool { return e.State.Has(id) || e.refused[id] })
+}
+
+// TakeAnswer reports whether the answer has brought a record, and whether it leaves nothing to ask for. Digest is the keeper's.
+func (e *Exchange) TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64) {
+	whole, digest, raws, rest := readAnswer(answer)
+	lacks := len(e.lacking(rest)) > 0
+	var got []*record.Record
+	for _, raw := range raws {
+		// A join must not count before the long ban beside it. It is asked for again.
+		if r, err := record.Parse(e.Channel, slices.Clone(raw)); err == nil && !e.State.Has(r.ID) && (!lacks || r.Kind != record.Join) {
+			got = append(got, r)
 		}
 	}
 	slices.SortStableFunc(got, func(a, b *record.Record) int { return cmp.Compare(a.Tier(), b.Tier()) })
-	asked := e.needs[:min(len(e.needs), questionNeeds)]
-	got = slices.DeleteFunc(got, func(each *record.Record) bool {
-		return !e.Member.Take(each, slices.ContainsFunc(asked, func(n *need) bool { return e.answersNeed(n.scope(), each) }))
+	asked := slices.DeleteFunc(slices.Clone(e.needs), e.met)
+	asked = asked[:min(len(asked), questionNeeds)]
+	taken := slices.DeleteFunc(slices.Clone(got), func(r *record.Record) bool {
+		return !e.Member.Take(r, slices.ContainsFunc(asked, func(n *need) bool { return e.answersNeed(n.scope(), r) }))
 	})
-	if len(got) > 0 {
+	if len(taken) > 0 {
 		e.due = now
-		e.added(now, got, 0)
+		e.added(now, taken, 0)
 	}
-	return len(got) > 0, whole && r.Err() == nil, digest
+	for _, r := range got {
+		if isLong(r) && !e.State.Has(r.ID) && len(e.refused) < maxRefused {
+			e.refused[r.ID] = true
+		}
+	}
+	return len(taken) > 0, whole && !lacks, digest
+}
+
+// Sequel returns what to append to the next question after an answer has been taken, or nil if that could bring nothing further.
+func (e *Exchange) Sequel(answer []byte) []byte {
+	whole, _, _, rest := readAnswer(answer)
+	if rest == nil {
+		return nil
+	}
+	if rest.long = e.lacking(rest); whole && len(rest.long) == 0 {
+		return nil
+	}
+	return rest.append(nil)
 }

@@ -3,6 +3,7 @@ package visit
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -24,6 +25,7 @@ type Papers interface {
 	Question(compare bool) []byte
 	Answer(question []byte) []byte
 	TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64)
+	Sequel(answer []byte) []byte
 }
 
 // records holds, by seat, the digest of a keeper's records, or 0 once the two have the same.
@@ -36,14 +38,25 @@ type recording struct {
 	own      uint64
 	question *session.Call
 	askAt    mono.Time
-	// counter, unless nil, is the question of the keeper in that seat.
-	counter     []byte
-	counterSeat int
+	talk     talk
 	// inVain counts the last answers that brought nothing.
 	inVain int
 	// shown is the credentials that were sent to the keepers. A look waits for the calls in showing.
 	shown   []byte
 	showing [fleet.Seats]*session.Call
+}
+
+// talk is how far an exchange has got with the keeper in one seat.
+type talk struct {
+	seat int
+	// named is the digest that is being compared with, or 0 if the member only asks for what its messages need.
+	named uint64
+	// sequel continues the member's question, and counter is the keeper's. Either may be nil.
+	sequel, counter []byte
+	// fetched is true once the member has all that the keeper had, and given once the keeper has all of the member's.
+	fetched, given bool
+	// long is true while the call under way carries a further part of either.
+	long bool
 }
 
 func (v *Visitor) allRecords() []*records {
@@ -63,7 +76,7 @@ func (v *Visitor) differing(own uint64) (seat int, digest uint64) {
 		for i, named := range r {
 			if named == own {
 				r[i] = 0
-			} else if named != 0 && !v.failing(i) && (digest == 0 || i == v.counterSeat) {
+			} else if named != 0 && !v.failing(i) && (digest == 0 || i == v.talk.seat) {
 				seat, digest = i, named
 			}
 		}
@@ -97,71 +110,111 @@ func (v *Visitor) tickRecords(now mono.Time) {
 		return
 	}
 	v.show(now, papers.Credentials())
-	if v.own != 0 && v.own != papers.Digest() && v.current { // the app has signed one
-		v.want(now)
+	if v.own != papers.Digest() { // the app has signed one, or a neighbour has sent it
+		if v.talk.given, v.talk.counter = false, nil; v.own != 0 && v.current {
+			v.want(now)
+		}
 	}
 	v.own = papers.Digest()
 	seat, named := v.differing(v.own)
-	if now < v.askAt {
+	switch {
+	case v.question != nil && !v.Sessions.Failing(v.question.To):
+		for i := 0; v.talk.long && i < len(v.rounds); i++ { // the mesh would only carry the same record again
+			v.rounds[i].since = now
+		}
+	case now < v.askAt:
 		v.tickBy(v.askAt)
+	case v.inVain < fleet.Seats:
+		if named == 0 {
+			seat = (v.namedBy + v.inVain) % fleet.Seats
+			for i := 1; i < fleet.Seats && v.failing(seat); i++ {
+				seat = (seat + 1) % fleet.Seats
+			}
+		}
+		if seat != v.talk.seat || named != v.talk.named {
+			v.talk = talk{seat: seat, named: named}
+		}
+		v.askRecords(now, papers)
 	}
-	if v.question != nil && !v.Sessions.Failing(v.question.To) || v.inVain >= fleet.Seats || now < v.askAt {
-		return
-	}
+}
+
+func (v *Visitor) askRecords(now mono.Time, papers Papers) {
 	v.Sessions.Cancel(v.question)
-	question := papers.Question(named != 0)
+	t, own := &v.talk, v.own
+	question := papers.Question(t.named != 0 && !t.fetched)
 	if v.question = nil; question == nil {
-		return
-	}
-	if named == 0 {
-		seat = (v.namedBy + v.inVain) % fleet.Seats
-		for i := 1; i < fleet.Seats && v.failing(seat); i++ {
-			seat = (seat + 1) % fleet.Seats
+		if t.sequel = nil; t.named == 0 {
+			t.long = false
+			return
 		}
 	}
 	var gift []byte
-	if v.counter != nil && v.counterSeat == seat && named != 0 {
-		gift = papers.Answer(v.counter)
+	if t.counter != nil {
+		gift = papers.Answer(t.counter)
 	}
-	v.question = v.ask(now, seat, kindRecords, append(appendSized([]byte{flag(named != 0)}, gift), question...), func(now mono.Time, _ standing, rest *wire.Reader) {
-		unsaved, took, counter := rest.Byte() == 1, rest.Byte() == 1, rest.Sized()
-		brought, whole, theirs := papers.TakeAnswer(now, rest.Bytes(rest.Len()))
-		v.question, v.own, v.counter, v.counterSeat = nil, papers.Digest(), nil, seat
-		switch v.inVain++; {
-		case !whole || named == 0:
-		case unsaved:
-			v.inVain, v.askAt = 0, now.Add(storingPause)
-		case theirs != v.own && (gift == nil || took):
-			v.inVain, v.counter = 0, counter
-		default: // they may differ for good in what each has refused
-			v.inVain = 0
-			for _, r := range v.allRecords() {
-				if r[seat] == named {
-					r[seat] = 0
-				}
-			}
+	fields := slices.Concat(appendSized([]byte{flag(t.named != 0)}, gift), question, t.sequel)
+	v.question = v.ask(now, t.seat, kindRecords, fields, func(now mono.Time, s standing, rest *wire.Reader) {
+		unsaved, wantsMore, counter, answer := rest.Byte() == 1, rest.Byte() == 1, rest.Sized(), rest.Bytes(rest.Len())
+		outdated := papers.Digest() != own
+		brought, whole, theirs := papers.TakeAnswer(now, answer)
+		v.question, v.own = nil, papers.Digest()
+		t.sequel, t.fetched = papers.Sequel(answer), t.fetched || whole || theirs == v.own
+		// A keeper that knows no sequels asks for the same again, however little of it a gift has room for.
+		spurned := gift != nil && !wantsMore && !isWhole(gift)
+		t.given = theirs == v.own || !outdated && (t.given || gift != nil && !wantsMore && !spurned && s.refusal == 0)
+		if t.counter, t.long = nil, t.sequel != nil || wantsMore; !t.given && !outdated && len(counter) > 0 {
+			t.counter = counter
 		}
-		if brought {
+		switch {
+		case t.named != 0 && t.fetched && t.given && s.refusal == 0:
 			v.inVain = 0
-			for i := range v.sources { // an erased bundle is refused until its records have come
-				v.sources[i].tried = nil
-			}
+			v.endTalk(now, unsaved)
+		case brought || t.long || t.named != 0 && whole && !spurned:
+			v.inVain = 0
+		default:
+			v.inVain, v.talk = v.inVain+1, talk{seat: (t.seat + 1) % fleet.Seats}
+		}
+		for i := 0; brought && i < len(v.sources); i++ { // an erased bundle is refused until its records have come
+			v.sources[i].tried = nil
 		}
 		v.summoned = v.summoned || v.inVain >= fleet.Seats
 	})
 }
 
+// endTalk notes that the two have compared, once the keeper has all on disk. They may differ for good in what each has refused.
+func (v *Visitor) endTalk(now mono.Time, unsaved bool) {
+	t := v.talk
+	if unsaved {
+		v.askAt, v.talk.long, v.talk.given = now.Add(storingPause), false, false // a crash may yet take them
+		return
+	}
+	v.talk = talk{seat: t.seat}
+	for _, r := range v.allRecords() {
+		if r[t.seat] == t.named {
+			r[t.seat] = 0
+		}
+	}
+}
+
+// isWhole reports whether an answer has got to the end of what was asked.
+func isWhole(answer []byte) bool { return answer[0] == 1 }
+
 func appendSized(b, data []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
 }
 
-// records answers whether the keeper is still writing, whether it took any of the gift, its own question, and the answer.
-func (d *Desk) records(now mono.Time, papers Papers, compare bool, gift, question []byte) []byte {
+// takeGift is a keeper's. It returns its next question, and whether the answer to that may bring more.
+func takeGift(now mono.Time, papers Papers, gift []byte) (counter []byte, wantsMore bool) {
 	took, _, _ := papers.TakeAnswer(now, gift)
-	d.shelf.Touch()
-	var counter []byte
-	if compare {
-		counter = papers.Question(true)
+	sequel := papers.Sequel(gift)
+	return append(papers.Question(true), sequel...), took || sequel != nil
+}
+
+// records answers whether the keeper is still writing, whether it wants a further gift, its own question, and the answer.
+func (d *Desk) records(now mono.Time, papers Papers, compare bool, gift, question []byte) []byte {
+	counter, wantsMore := takeGift(now, papers, gift)
+	if d.shelf.Touch(); !compare {
+		counter = nil
 	}
-	return append(appendSized([]byte{flag(d.shelf.StoresRecords()), flag(took)}, counter), papers.Answer(question)...)
+	return append(appendSized([]byte{flag(d.shelf.StoresRecords()), flag(wantsMore)}, counter), papers.Answer(question)...)
 }
