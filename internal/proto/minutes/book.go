@@ -39,7 +39,7 @@ type Book struct {
 	codec   wire.Codec
 	// size is that of the files, or 0 if they are to be written anew.
 	size int64
-	// damaged is true from a start that found a file torn, damaged or missing, until both have been written anew.
+	// damaged is true once a file has been found torn, damaged or missing, until both have been written anew.
 	damaged bool
 	// unsaved holds the records that count and are not stored, and own those that the settings have.
 	unsaved, own []*record.Record
@@ -152,6 +152,12 @@ func (b *Book) Dirty() bool {
 // Changing reports whether verdicts have changed that no Change tells of yet.
 func (b *Book) Changing() bool { return b.telling || !b.untold.empty() }
 
+// Unsaved reports whether some record counts that is not on disk.
+func (b *Book) Unsaved() bool { return len(b.unsaved) > 0 }
+
+// Rewrite has both files written anew.
+func (b *Book) Rewrite() { b.damaged = true }
+
 // Storing is Changing, and also true while a record other than a join counts that is not stored.
 func (b *Book) Storing() bool {
 	return b.Changing() || slices.ContainsFunc(b.unsaved, func(r *record.Record) bool { return r.Kind != record.Join })
@@ -169,6 +175,9 @@ type Write struct {
 
 // Begin returns the next write. A change in it follows the log's end, and has that tag.
 func (b *Book) Begin(end store.Position, tag uint64, signed []*record.Record) *Write {
+	if b.damaged {
+		b.size = 0
+	}
 	w := &Write{Records: folder.Records{Size: b.size}, Saved: slices.Clip(b.unsaved), Signed: signed, erased: b.erased}
 	if b.size > 0 {
 		w.addRecords(b.unsaved)
@@ -214,7 +223,7 @@ func (b *Book) Finish(w *Write, size int64, err error) {
 		}
 		return
 	}
-	b.size, b.erased, b.damaged = size, b.erased && !w.erased, false
+	b.size, b.erased, b.damaged = size, b.erased && !w.erased, b.damaged && w.Size > 0
 	b.unsaved, b.told = slices.Clone(b.unsaved[len(w.Saved):]), w.Change != nil
 	if w.Change != nil {
 		b.note(*w.Change)

@@ -67,3 +67,11 @@ func (g *Guard) CheckPasses(entries []store.Entry) (err error) {
 	}
 	return err
 }
+
+// RewriteRecords has both files of the records written anew, since one cannot be read.
+func (g *Guard) RewriteRecords() {
+	if g != nil {
+		g.book.Rewrite()
+		g.member.Touch()
+	}
+}
