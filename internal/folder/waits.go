@@ -14,6 +14,8 @@ type Waits struct {
 	InVain time.Duration `json:"in_vain,omitempty"`
 	// InVainFor is the last of those IDs.
 	InVainFor wire.ID `json:"in_vain_for,omitzero"`
+	// CutOff counts the stays that have ended during the last part of a search.
+	CutOff uint8 `json:"cut_off,omitempty"`
 }
 
 // GapWait is the time that one ID has been searched for.

@@ -36,16 +36,25 @@ type waits struct {
 	countedAt mono.Time
 	// outrunUntil is until when the member has served its wait for all trimmed history.
 	outrunUntil mono.Time
+	// cutOff counts the earlier stays that have ended during the last part of a search.
+	stay   stay
+	cutOff uint8
+	// denied is from the last Seek, and visits is true once there has been one.
+	denied []wire.ID
+	visits bool
 }
 
 // Resume takes what the member's last run has stored.
 func (h *History) Resume(stored folder.Waits) {
 	h.stored, h.earlier, h.inVain, h.inVainFor = stored, stored.Gaps, stored.InVain, stored.InVainFor
+	h.cutOff = min(stored.CutOff, mostCutOff)
 	h.interrupted()
 }
 
 // interrupted follows a restart or a loss of touch. If the neighbours trim meanwhile, the gap has another ID each time.
 func (h *History) interrupted() {
+	h.cutOff = h.cutOffByNow()
+	h.stay = stay{}
 	if h.inVain >= MissingAfter {
 		h.outrunUntil = mono.Never
 	}
@@ -94,6 +103,7 @@ func (h *History) outrun(now mono.Time, id wire.ID) bool {
 
 // countWaits adds the time since the last review. A gap that has no search, since others are refused or the line is jammed, is hindered too.
 func (h *History) countWaits(now mono.Time, jammed bool) {
+	h.hasten(now)
 	step, trimmed := min(now.Sub(h.countedAt), longestStep), false
 	refused := slices.ContainsFunc(h.list, func(g *gap) bool { return g.finding.Refused })
 	// Refusals that come of congestion say nothing of the ID, and end with it. So they never add up to a report.
@@ -102,7 +112,7 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 		f, w := &g.finding, &g.wait
 		if f.Claimed || f.Refused {
 			w.Unheld, g.unheld = 0, g.unheld && !f.Claimed
-		} else if f.Remote && w.Unheld < MissingAfter { // a gap counts once, however often it is searched for
+		} else if (f.Remote || f.Spread && contains(h.denied, g.id)) && w.Unheld < MissingAfter { // a gap counts once, however often it is searched for
 			w.Unheld = min(w.Unheld+step, MissingAfter)
 			if g.id.Height < h.trimmedUnder && wasTrimmed(*f, h.member.Stance(g.id)) {
 				trimmed, h.inVainFor = true, g.id
@@ -123,21 +133,26 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 }
 
 // storeWaits has the waits stored if they have changed. Until a gap has opened again, those of the last run stay.
+// Early in a visitor's stay it does so more often, since a kill may end every stay.
 func (h *History) storeWaits(now mono.Time) {
-	if now.Sub(h.storedAt) < storeWaitsEvery {
+	cutOff, pause, least := h.cutOffByNow(), storeWaitsEvery, nearby
+	if len(h.denied) > 0 {
+		pause, least = min(pause, round+now.Sub(h.stay.since)/4), round
+	}
+	if now.Sub(h.storedAt) < pause && cutOff == h.stored.CutOff {
 		return
 	}
-	next := folder.Waits{InVain: h.inVain, InVainFor: h.inVainFor}
+	next := folder.Waits{InVain: h.inVain, InVainFor: h.inVainFor, CutOff: cutOff}
 	for _, g := range h.list {
 		w := g.wait
 		if g.missing && !g.unheld {
 			w.Hindered = unreachedAfter - crossing
 		}
-		if w.Unheld+w.Hindered >= nearby && len(next.Gaps) < maxStoredWaits {
+		if w.Unheld+w.Hindered >= least && len(next.Gaps) < maxStoredWaits {
 			next.Gaps = append(next.Gaps, w)
 		}
 	}
-	if len(next.Gaps) == 0 && h.inVain > 0 || next.InVain == h.stored.InVain && slices.Equal(next.Gaps, h.stored.Gaps) {
+	if len(next.Gaps) == 0 && h.inVain > 0 || next.InVain == h.stored.InVain && cutOff == h.stored.CutOff && slices.Equal(next.Gaps, h.stored.Gaps) {
 		return
 	}
 	if len(next.Gaps) > 0 || len(h.earlier) == 0 {
@@ -156,5 +171,5 @@ func (h *History) endWaits() {
 	if len(h.stored.Gaps) > 0 {
 		h.Waits = &folder.Waits{}
 	}
-	h.waits = waits{}
+	h.waits = waits{denied: h.denied, visits: h.visits}
 }

@@ -1,0 +1,98 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/need"
+)
+
+// A member may never stay linked for the time that it takes to open a gap and end a search. So a gap opens at once if the
+// keepers have denied its ID, and the last part of a search gets shorter with each stay that has cut it off.
+
+// mostCutOff such stays leave that part about two rounds.
+const mostCutOff = 8
+
+// stay is the time since the member last got a first link.
+type stay struct {
+	// since is when a gap was first reviewed in it, or 0.
+	since mono.Time
+	// ending is true once a search that has served its wait has run in it, and ended once a gap has been decided.
+	ending, ended bool
+}
+
+// Seek takes, in ascending order, all that a visit waits for and the keepers cannot send.
+func (h *History) Seek(now mono.Time, denied []wire.ID) {
+	if h.visits = true; slices.Equal(denied, h.denied) {
+		return
+	}
+	h.denied, h.lookAt = slices.Clone(denied), now
+	h.awaited = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(h.awaited, denied)), wire.ID.Compare))
+}
+
+// stillDenied returns those of them that are absent.
+func (h *History) stillDenied() []wire.ID {
+	return slices.DeleteFunc(slices.Clone(h.denied), func(id wire.ID) bool { return !h.absent(id) })
+}
+
+// Needs enters the searches for them.
+func (h *History) Needs(list *need.List) {
+	for _, id := range h.denied {
+		if at, known := h.find(id); !known {
+			list.Add(need.Gap, h.absent(id) && h.member.Blocks(id))
+		} else if g := h.list[at]; !g.missing || h.overdue(g) {
+			list.Add(need.Gap, true)
+		} else {
+			list.About(need.Missing, id.Prefix())
+		}
+	}
+}
+
+// longestRest is the most time between two searches for a missing ID. Keepers summon a holder that is on a visit only while a search stands.
+func (h *History) longestRest() time.Duration {
+	if h.visits {
+		return frame.MaxSearchLife / 3
+	}
+	return rarestSearch
+}
+
+// hasten shortens the searches that have served their wait, until one has ended in this stay.
+func (h *History) hasten(now mono.Time) {
+	if h.stay.since == 0 {
+		h.stay.since = now
+	}
+	if now.Sub(h.stay.since) > 2*crossing { // this stay is long enough
+		h.stay.ended, h.cutOff = true, 0
+	}
+	left := crossing
+	for range h.cutOff {
+		left = left * 3 / 4
+	}
+	for _, g := range h.list {
+		if q := h.searcher.byID[g.id]; !h.stay.ended && q != nil && q.own && q.served >= MissingAfter {
+			h.stay.ending = true
+			h.searcher.Shorten(now, g.id, MissingAfter+crossing-left)
+		}
+	}
+}
+
+// cutOffByNow returns how many stays have cut a search off, if this one ends now.
+func (h *History) cutOffByNow() uint8 {
+	s := &h.stay
+	s.ended = s.ended || s.ending && slices.ContainsFunc(h.list, func(g *gap) bool { return g.decidedAt >= s.since })
+	if s.ending && !s.ended {
+		return min(h.cutOff+1, mostCutOff)
+	}
+	return h.cutOff
+}
+
+// Proving returns a digest of the pins that the open proof waits for, or 0. Only neighbours answer those.
+func (t *Trimmer) Proving() (digest uint64) {
+	for _, id := range t.open.pins {
+		digest += id.Prefix()
+	}
+	return digest
+}

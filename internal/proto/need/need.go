@@ -1,0 +1,88 @@
+// Package need decides when a member on a visit links to other members.
+//
+// A visit compares heads with the keepers, and fetches from them. All else takes links. So each part of a channel enters in one
+// List what it waits for and the visit cannot bring, and a Planner has the member link for it in this wake.
+package need
+
+// Kind is a reason to link.
+type Kind uint8
+
+const (
+	// Own is what only neighbours do for a member, such as ending its join, its recovery or its departure.
+	Own Kind = iota
+	// Stay is that of a member which has long been awake, follows a busy channel, or gets no answer from its keepers.
+	Stay
+	// Summons is another member's recovery, or its search for a message that this one holds.
+	Summons
+	// Gap is an ID that the keepers cannot send, and that is yet to be searched for. Missing is one that has been reported.
+	Gap
+	Missing
+	// Passed is an ID that was given up. It may have turned up at another member, and expired at the keepers.
+	Passed
+	// Unconfirmed is an own message that the keepers do not take, and Refused any other that this member holds.
+	Unconfirmed
+	Refused
+	// Unkept is such a message that this member lacks, and that a member which is awake has named.
+	Unkept
+	// Untold is a member that may not have heard of the fleet.
+	Untold
+	// Leaver is a member that waits for an heir.
+	Leaver
+	// Pin is a receipt that retention waits for.
+	Pin
+	kinds
+)
+
+// rule says how a kind of need is pursued.
+type rule struct {
+	// name is empty if the member links in every wake. Otherwise the need may never be met, and backs off under that name.
+	name string
+	// presses is true if the member links even while it is short of CPU.
+	presses bool
+	// lingers is true if a Sync waits a little for it, since the app may sleep as soon as that returns.
+	lingers bool
+	// rationed is true if all the members of a channel may have it at once.
+	rationed bool
+}
+
+var rules = [kinds]rule{
+	Own:         {presses: true},
+	Stay:        {},
+	Summons:     {presses: true, lingers: true},
+	Gap:         {lingers: true},
+	Missing:     {name: "missing", lingers: true},
+	Passed:      {name: "passed", lingers: true},
+	Unconfirmed: {lingers: true},
+	Refused:     {name: "refused", lingers: true, rationed: true},
+	Unkept:      {lingers: true, rationed: true},
+	Untold:      {name: "untold", lingers: true},
+	Leaver:      {name: "leaver", lingers: true, rationed: true},
+	Pin:         {name: "pin", lingers: true},
+}
+
+// List holds a member's open needs. The zero value is empty.
+type List struct {
+	open     [kinds]bool
+	subjects [kinds]uint64
+	// Ration is the keepers' word that only one visitor in 2^Ration is to link for a need that all share.
+	Ration uint8
+}
+
+// Add enters a need, if it is open.
+func (l *List) Add(kind Kind, open bool) { l.open[kind] = l.open[kind] || open }
+
+// About enters a need that backs off, unless subject is 0. That stands for whom or what it concerns, and a new one ends the back-off.
+func (l *List) About(kind Kind, subject uint64) {
+	l.Add(kind, subject != 0)
+	l.subjects[kind] += subject
+}
+
+// Presses reports whether the member needs links even while it is short of CPU.
+func Presses(l List) bool {
+	for kind, open := range l.open {
+		if open && rules[kind].presses {
+			return true
+		}
+	}
+	return false
+}

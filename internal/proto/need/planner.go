@@ -1,0 +1,137 @@
+package need
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+)
+
+const (
+	// A try lasts shortestTry and tryTrips round trips, up to longestTry. That is time to find a member behind NAT, link, and fetch a little.
+	shortestTry, tryTrips, longestTry = 1500 * time.Millisecond, 8, 4 * time.Second
+	// After a try, a need rests for about half as long as it has been open, up to about longestRest. In its first minute it does not rest.
+	eager, longestRest = time.Minute, 24 * time.Hour
+	// attention is for how long after a wake a member with links begins tries.
+	attention = 20 * time.Second
+)
+
+// Member is what a Planner needs of its channel.
+type Member interface {
+	Wall() time.Time
+	// StoreTries has them written, for the next run's New.
+	StoreTries([]folder.Try)
+}
+
+// Planner decides which needs a member pursues in the present wake.
+type Planner struct {
+	member Member
+	rand   *rand.Rand
+	tries  []folder.Try
+	wokeAt mono.Time
+	// lot is drawn in a wake that meets a ration, and is otherwise 0.
+	lot      uint64
+	pursuits [kinds]pursuit
+	due      mono.Time
+	lingers  bool
+}
+
+// pursuit is what has become of one need in this wake.
+type pursuit struct {
+	subject uint64
+	// The try counts from countsAt, and ends at endsAt. Both are 0 while the need rests, and countsAt also once it has counted.
+	countsAt, endsAt mono.Time
+}
+
+// New returns a planner that goes on from the stored tries.
+func New(now mono.Time, member Member, r *rand.Rand, stored []folder.Try) *Planner {
+	return &Planner{member: member, rand: r, tries: stored, wokeAt: now, due: mono.Never}
+}
+
+// Reset begins or ends a wake.
+func (p *Planner) Reset(now mono.Time) { *p = *New(now, p.member, p.rand, p.tries) }
+
+// Attends reports whether a member that has links still needs Review. One that has long had them has made all its tries.
+func (p *Planner) Attends(now mono.Time) bool {
+	return now.Sub(p.wokeAt) < attention || p.due != mono.Never
+}
+
+// Deadline returns when Review is next due.
+func (p *Planner) Deadline() mono.Time { return p.due }
+
+// Lingers reports whether a Sync should wait for a try that is under way.
+func (p *Planner) Lingers() bool { return p.lingers }
+
+// Review takes the open needs, and reports whether the member is to have links. Trip is its round trip, and lags is true
+// while it is short of CPU. The mesh costs more packets than a visit, so it then puts off what it can.
+func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool) (links bool) {
+	p.due, p.lingers = mono.Never, false
+	for kind, open := range list.open {
+		r, s := &rules[kind], &p.pursuits[kind]
+		if !open {
+			p.count(r, s)
+			*s = pursuit{}
+			continue
+		}
+		if s.subject = list.subjects[kind]; lags && !r.presses {
+			continue
+		}
+		if s.endsAt == 0 {
+			if p.rests(r, s.subject) || r.rationed && !p.drawn(list.Ration) {
+				continue
+			}
+			length := min(shortestTry+tryTrips*trip, longestTry)
+			s.countsAt, s.endsAt = now.Add(length*2/3), now.Add(length) // so it is on disk when the app stops
+		}
+		if links = true; now >= s.countsAt {
+			p.count(r, s)
+		} else if r.name != "" {
+			p.due = min(p.due, s.countsAt)
+		}
+		if r.lingers && now < s.endsAt {
+			p.due, p.lingers = min(p.due, s.endsAt), true
+		}
+	}
+	return links
+}
+
+func (p *Planner) drawn(ration uint8) bool {
+	if ration > 0 && p.lot == 0 {
+		p.lot = p.rand.Uint64() | 1
+	}
+	return p.lot>>(64-min(ration, 32)) == 0
+}
+
+// last returns the stored try for a subject. One from the future shows that the clock was set back, and does not count.
+func (p *Planner) last(r *rule, subject uint64) (folder.Try, bool) {
+	at := slices.IndexFunc(p.tries, func(t folder.Try) bool { return t.Need == r.name && t.Subject == subject })
+	if at < 0 || p.tries[at].Last > p.member.Wall().Unix() {
+		return folder.Try{}, false
+	}
+	return p.tries[at], true
+}
+
+func (p *Planner) rests(r *rule, subject uint64) bool {
+	last, tried := p.last(r, subject)
+	return tried && p.member.Wall().Unix() < last.Next
+}
+
+// count stores a try, once.
+func (p *Planner) count(r *rule, s *pursuit) {
+	if s.countsAt == 0 || r.name == "" {
+		return
+	}
+	wall := p.member.Wall().Unix()
+	try := folder.Try{Need: r.name, Subject: s.subject, First: wall, Last: wall}
+	if last, tried := p.last(r, s.subject); tried {
+		try.First = last.First
+	}
+	if age := min(wall-try.First, int64(2*longestRest/time.Second)); age >= int64(eager/time.Second) {
+		try.Next = wall + age/4 + p.rand.Int64N(age/2)
+	}
+	s.countsAt = 0
+	p.tries = append(slices.DeleteFunc(slices.Clone(p.tries), func(t folder.Try) bool { return t.Need == r.name }), try)
+	p.member.StoreTries(p.tries)
+}
