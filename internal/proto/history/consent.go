@@ -89,6 +89,10 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 	}
 	var borrowed []*Past
 	for _, g := range gaps {
+		if h.member.Keeps() {
+			h.takeWords(g)
+			start = g.expired
+		}
 		above := g.id.Height + 1
 		w := store.Waiver{Gaps: []wire.ID{g.id}, LateUnder: above, Unspread: g.unspread && !start}
 		if w.Unspread { // a neighbour that has only given it up knows nothing of its ancestors

@@ -14,7 +14,7 @@ import (
 // message may be one already. So the member asks: each new neighbour, and all of them ever more rarely after a give-up.
 
 const (
-	// firstAsk is the first pause between two such questions to all. They end when it has doubled to rarestSearch.
+	// firstAsk is the first pause between two such questions to all. They end when it has doubled to rarestSearch, but for a keeper's.
 	firstAsk = 2 * time.Second
 	// A neighbour gets askBatch questions every askEvery, and each up to askTries times, until it has answered that it lacks the ID.
 	askBatch, askEvery, askTries = 16, time.Second, 8
@@ -36,8 +36,8 @@ type question struct {
 func (h *History) beginAsking(now mono.Time) { h.askAt, h.askPause = now.Add(firstAsk), firstAsk }
 
 func (h *History) askAll(now mono.Time) {
-	h.askAt, h.askPause = mono.Never, 2*h.askPause
-	if h.askForPassed(now, h.member.Peers()...) && h.askPause < rarestSearch {
+	h.askAt, h.askPause = mono.Never, min(2*h.askPause, rarestSearch)
+	if h.askForPassed(now, h.member.Peers()...) && (h.askPause < rarestSearch || h.member.Keeps()) {
 		h.askAt = now.Add(h.askPause)
 	}
 }

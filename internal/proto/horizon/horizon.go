@@ -43,6 +43,7 @@ type Horizon struct {
 	// refetched holds the latest trimmed bundles that were fetched again to be recognised.
 	refetched []*wire.Bundle
 	low       lowBranch
+	holes     holes
 }
 
 // New returns the horizon of a store.

@@ -45,6 +45,9 @@ func (h *Horizon) Passed() []wire.ID {
 
 // GaveUpUnspread reports whether id is passed, and was not given up as trimmed history. That says nothing to other members.
 func (h *Horizon) GaveUpUnspread(id wire.ID, trims bool) bool {
+	if h.keeps() {
+		return h.store.Unspread(id) && !h.store.Has(id)
+	}
 	return h.passed(id) && (h.store.Unspread(id) || !trims)
 }
 

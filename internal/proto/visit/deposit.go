@@ -6,10 +6,12 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 )
 
 // A deposit asks all three keepers for a receipt for one message, and brings each what it lacks for that.
+// What the member has trimmed, skipped or given up, it disclaims instead.
 
 const (
 	// shortDeposit is up to how many bytes go to all three at once. More go to one at a time, since a keeper passes them
@@ -18,6 +20,17 @@ const (
 	// otherWay is how long a keeper waits for a message that should reach it another way.
 	otherWay = 500 * time.Millisecond
 )
+
+// Depositor is a member as its deposits see it.
+type Depositor interface {
+	// Unkept returns the next messages to be kept, of up to about so many bytes. Each follows the one before. Spreading
+	// is true if they will soon reach the keepers through the mesh.
+	Unkept(bytes int) (messages []*wire.Bundle, spreading bool)
+	// Kept says that a message is, with all that it follows down to a height.
+	Kept(message *wire.Bundle, from uint64)
+	// Disclaimer returns its word on an ID that a keeper lacks. It has none if it holds the ID or would wait for it.
+	Disclaimer(id wire.ID) (_ frame.Disclaimer, ok bool)
+}
 
 type depositing struct {
 	deposit *deposit // or nil
@@ -33,6 +46,8 @@ type deposit struct {
 	shares  [fleet.Seats]share
 	// A receipt for a void message counts once the member has the records, so that it never takes the message for one that stands.
 	records records
+	// furtherAt is when it last got further.
+	furtherAt mono.Time
 }
 
 // share is one keeper's part in a deposit.
@@ -46,6 +61,11 @@ type share struct {
 
 func (d *deposit) last() *wire.Bundle { return d.messages[len(d.messages)-1] }
 
+// given reports whether a keeper has the message or declines it. One that has parked it does neither.
+func (d *deposit) given(seat int) bool {
+	return d.shares[seat].had || d.shares[seat].wholeFrom == wire.MaxHeight
+}
+
 func (v *Visitor) stopDepositing() {
 	if v.deposit != nil {
 		v.deposit.cancel(v.Sessions)
@@ -56,14 +76,14 @@ func (v *Visitor) stopDepositing() {
 func (v *Visitor) tickDeposit(now mono.Time) {
 	if d := v.deposit; d != nil {
 		counts := func(seat int) bool {
-			if d.surplus { // a keeper takes nothing from before its log begins
-				return d.shares[seat].had || d.last().ID.Height < d.shares[seat].wholeFrom
+			if d.surplus {
+				return d.given(seat)
 			}
 			if d.shares[seat].records != 0 && v.member.StoresRecords() {
 				v.tickBy(now.Add(storingPause))
 				return false
 			}
-			return d.shares[seat].had && d.records[seat] == 0
+			return d.shares[seat].had && d.records[seat] == 0 && !v.owesUnder(d.last().ID, d.shares[seat].holes)
 		}
 		if a, b, ok := d.agreed(counts); ok {
 			if v.stopDepositing(); slices.Contains(v.surplus, d.last().ID) {
@@ -90,14 +110,18 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading, surplus: surplus}
 		}
 	}
-	d := v.deposit
+	v.pursue(now, v.deposit)
+}
+
+// pursue asks the keepers whose turn has come.
+func (v *Visitor) pursue(now mono.Time, d *deposit) {
 	for i := range d.voters {
 		if seat := (i + int(v.Self[0])) % fleet.Seats; d.voters[seat].ready(now, &v.guest) {
 			v.askReceipt(now, d, seat)
 		}
 	}
 	if v.uploading(d) {
-		d.since = now
+		d.since, d.furtherAt = now, now
 	}
 	d.judge(now, &v.guest)
 }
@@ -122,24 +146,55 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 		p = page{}
 	}
 	wait := otherWay
-	if share.long = p.bytes > shortDeposit; p.bytes > 0 && len(share.lacks) > 0 {
+	if share.long = p.bytes > shortDeposit; p.bytes > 0 && len(share.lacks) > 0 || d == v.fill && voter.pause == 0 {
 		wait = 0
 	}
-	voter.call = v.ask(now, seat, kindDeposit, depositFields(d.last().ID, wait, p.bundles), func(now mono.Time, s standing, rest *wire.Reader) {
+	known := v.holes[seat]
+	request := slip{d.last().ID, wait, known.digest(), v.disclaim(share.lacks, &p)}
+	voter.call = v.ask(now, seat, kindDeposit, request.append(p.bundles), func(now mono.Time, s standing, rest *wire.Reader) {
 		before := share.receipt
-		if share.receipt, share.long = readReceipt(rest), false; rest.Err() != nil {
+		if share.receipt, share.long = readReceipt(rest, known), false; rest.Err() != nil {
 			share.receipt = receipt{}
+		} else if share.had {
+			v.heardHoles(seat, share.holes)
 		}
 		if voter.answered(now, s); share.records != before.records {
 			d.records[seat], v.inVain = share.records, 0
 		}
 		if len(share.lacks) > 0 && (!slices.Equal(share.lacks, before.lacks) || p.full() && share.top > before.top) { // it has got further
-			voter.againAt, voter.pause = now, 0
+			voter.againAt, voter.pause, d.furtherAt = now, 0, now
 		}
 		// What is parked and waits for no bundle waits for its author's pass, which a keeper asks its neighbours for.
-		v.summoned = v.summoned || d.surplus && s.refusal == 0 && !share.had && len(share.lacks) == 0
+		v.summoned = v.summoned || d.surplus && s.refusal == 0 && !d.given(seat) && len(share.lacks) == 0
 	})
 	voter.call.Urgent = true
+}
+
+// disclaim returns the member's word on what a keeper lacks, and on what it will lack once it has a page.
+func (v *Visitor) disclaim(lacks []wire.ID, p *page) (all []frame.Disclaimer) {
+	if len(lacks) == 0 {
+		return nil
+	}
+	seen := map[wire.ID]bool{}
+	add := func(id wire.ID, citer *wire.Bundle) {
+		if seen[id] || p.places[id] > 0 || len(all) == maxNamed {
+			return
+		}
+		seen[id] = true
+		if d, ok := v.member.Disclaimer(id); ok {
+			d.Unsure = d.Unsure && (citer == nil || !v.member.Settled(citer.ID))
+			all = append(all, d)
+		}
+	}
+	for _, b := range p.bundles {
+		for _, id := range b.Cites {
+			add(id, b)
+		}
+	}
+	for _, id := range lacks {
+		add(id, nil)
+	}
+	return all
 }
 
 // supply returns what to send a keeper, lowest first.
@@ -148,8 +203,8 @@ func (v *Visitor) supply(d *deposit, share *share) (p page) {
 		return p
 	}
 	// All that is higher than its log is new to it.
-	if len(share.lacks) > 0 && share.top+1 < share.lacks[0].Height {
-		for _, id := range v.member.List(wire.ID{Height: share.top + 1}, share.lacks[0].Height, make([]wire.ID, 0, maxHaves)) {
+	if first := slices.IndexFunc(share.lacks, func(id wire.ID) bool { return v.member.Bundle(id) != nil }); first >= 0 && share.top+1 < share.lacks[first].Height {
+		for _, id := range v.member.List(wire.ID{Height: share.top + 1}, share.lacks[first].Height, make([]wire.ID, 0, maxHaves)) {
 			if p.add(v.member.Bundle(id)); p.full() {
 				return p
 			}

@@ -11,7 +11,7 @@ import (
 
 // A phone may never be awake for longer than a Sync takes, and may be the last to hold a message. So once it has all that
 // the keepers named, it deposits the heads that they did not name, whoever wrote them. A look counts as ended only when
-// those and the member's own earlier messages are with two keepers, or that has got stuck or has taken longestGift.
+// those, the holes that it can fill and the member's own earlier messages are with two keepers, or that has got stuck or has taken longestGift.
 
 const longestGift = 10 * time.Second
 
@@ -68,7 +68,8 @@ func (v *Visitor) nextSurplus() []*wire.Bundle {
 func (v *Visitor) tickGiving(now mono.Time) {
 	for ; len(v.debtors) > 0; v.debtors = v.debtors[1:] {
 		first, d := v.debtors[0], v.deposit
-		if d != nil && !d.stuck && now < first.until && (len(v.surplus) > 0 || d.messages[0].ID.Height <= first.written) {
+		gives := d != nil && !d.stuck && (len(v.surplus) > 0 || d.messages[0].ID.Height <= first.written)
+		if (gives || v.fill != nil && !v.fill.stuck) && now < first.until {
 			v.tickBy(first.until)
 			return
 		}

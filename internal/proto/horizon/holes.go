@@ -1,0 +1,88 @@
+package horizon
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// Heads describe a log only while it has no holes. A keeper's hole is an ID that it has passed and still wants. It names its
+// holes to visitors, and those that have been filled to its siblings.
+
+// recountAfter is for how long a hole that has been filled may still be named.
+const recountAfter = time.Second
+
+// holes is the last list of them, since every look and receipt needs one.
+type holes struct {
+	ids []wire.ID
+	// skipped is the store's count at the time.
+	skipped uint64
+	at      mono.Time
+}
+
+func (h *Horizon) keeps() bool { return h.settings.Ticket != nil }
+
+// IsHole reports whether a keeper has passed id, which is not on disk, and is no older than the history that has expired.
+func (h *Horizon) IsHole(id wire.ID) bool {
+	return h.keeps() && h.store.GivenUp(id) && id.Height >= h.store.Floor() && !h.store.Had(id) && !h.expiredHead(id)
+}
+
+// expiredHead reports whether a passed ID is trimmed history that nothing follows, at a keeper with a retention limit. Older
+// folders have no other mark of a head that has expired at a sibling.
+func (h *Horizon) expiredHead(id wire.ID) bool {
+	return h.settings.RetainAge > 0 && id.Height >= h.store.Top() && h.graph.Copies() == 0 && !h.store.Unspread(id)
+}
+
+// Holes returns them in ascending order. The caller must not change the slice.
+func (h *Horizon) Holes(now mono.Time) []wire.ID {
+	last, skipped := &h.holes, h.store.Skipped()
+	if skipped != last.skipped || skipped > 0 && now.Sub(last.at) >= recountAfter {
+		*last = holes{slices.DeleteFunc(h.store.AllGivenUp(), func(id wire.ID) bool { return !h.IsHole(id) }), skipped, now}
+	}
+	return last.ids
+}
+
+// WithFilled adds to heads the latest IDs that were passed and are now on disk. The result ascends.
+func (h *Horizon) WithFilled(heads []wire.ID) []wire.ID {
+	filled := slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.store.Durable(id) })
+	if len(filled) == 0 {
+		return heads
+	}
+	return slices.Compact(slices.SortedFunc(slices.Values(append(filled, heads...)), wire.ID.Compare))
+}
+
+// Declines reports whether a keeper has no use for a head that a visitor brings unasked: its own cut covers it, or
+// it lies under a head that has expired at a sibling, of whose history the keeper has no cut.
+func (h *Horizon) Declines(id wire.ID, trims bool) bool {
+	waived := h.store.Waived()
+	return h.store.Lookup(id) == store.Forgotten || trims && waived.Floor <= id.Height && id.Height < waived.Start
+}
+
+// Disclaimer returns the member's word on an ID that a keeper lacks. It has none if it holds the ID or would wait for it.
+func (h *Horizon) Disclaimer(id wire.ID, trims bool) (_ frame.Disclaimer, ok bool) {
+	if h.store.Lookup(id) == store.Held || h.store.ReadFault() != nil || h.graph.Holds(id) || h.graph.Awaits(id) {
+		return frame.Disclaimer{}, false
+	}
+	skipped := h.settings.FromNow && id.Height < h.store.Waived().Start && !h.store.Had(id)
+	switch stance := h.Stance(id, trims, func() bool { return false }); stance {
+	case frame.Forgot, frame.Unsure:
+		return frame.Disclaimer{ID: id, Trimmed: !skipped, Unsure: stance == frame.Unsure}, true
+	case frame.Passed:
+		return frame.Disclaimer{ID: id}, true
+	default: // it remembers only so many of the IDs that it has given up
+		return frame.Disclaimer{ID: id, Unsure: true}, id.Height < h.store.WholeFrom()
+	}
+}
+
+// Binding returns those of a visitor's disclaimers that hold, given the message that it has deposited.
+func (h *Horizon) Binding(message wire.ID, all []frame.Disclaimer) []frame.Disclaimer {
+	if len(all) == 0 {
+		return nil
+	}
+	ancestors := h.graph.Ahead(message)
+	return slices.DeleteFunc(all, func(d frame.Disclaimer) bool { return d.Unsure && !ancestors[d.ID] })
+}
