@@ -78,7 +78,7 @@ var stanceFlags = [frame.Stances]frame.SearchFlags{
 }
 
 func (s *Searcher) tell(now mono.Time, to *mesh.Peer, q *search, reply bool) {
-	f := frame.Search{ID: q.id, Reply: reply, Stance: q.stance, Flags: q.flags, Life: max(0, q.until.Sub(now)), Claim: q.lead}
+	f := frame.Search{ID: q.id, Reply: reply, Stance: s.shownTo(to, q), Flags: q.flags, Life: max(0, q.until.Sub(now)), Claim: q.lead}
 	if q.held {
 		f.Claim = &frame.Claim{}
 	}
