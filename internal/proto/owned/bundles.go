@@ -46,7 +46,11 @@ func (g *Guard) Void(b *wire.Bundle) bool {
 
 // Redacted implements causal.Gate.
 func (g *Guard) Redacted(b *wire.Bundle) *wire.Bundle {
-	return b.Erase(g.config.Channel, func(m *wire.Message) bool { return g.book.Redacted(policy.HeaderOf(m)) })
+	return b.Erase(g.config.Channel, func(m *wire.Message) bool {
+		h := policy.HeaderOf(m)
+		g.noteStraggler(h)
+		return g.book.Redacted(h)
+	})
 }
 
 // ForHandOvers returns a codec that refuses the messages of a key with no role.

@@ -2,6 +2,7 @@ package owned
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type writes struct {
 	// signed holds those that the app has made, and signers its calls that wait for them.
 	signed  []*record.Record
 	signers []func(error)
+	// storing holds those of the write that is under way.
+	storing []*record.Record
 	// writing is true from the planning of a write until its end.
 	writing bool
 	// left is set once the member has left the channel.
@@ -30,7 +33,8 @@ type writes struct {
 	writeErr error
 	retryAt  mono.Time
 	// erasing counts the book's unerased Redacts that the store has been given.
-	erasing int
+	erasing    int
+	stragglers stragglers
 }
 
 // Signer returns who would sign for Moderate, or why nobody can.
@@ -45,25 +49,54 @@ func (g *Guard) Signer(owner ed25519.PrivateKey) (policy.Signer, ed25519.Private
 		return policy.Signer{}, nil, fmt.Errorf("%w: that is not the key of the channel's owner", policy.ErrForbidden)
 	}
 	signer, err := g.book.Signer(wire.KeyOf(key))
+	if owner != nil {
+		signer = signer.With(policy.Deputies{Channel: g.config.Channel, Node: g.self(), Spare: wire.KeyOf(spareKey(owner))})
+	}
 	return signer, key, err
+}
+
+// spareKey returns the owner's deputy for a node that is no moderator.
+func spareKey(owner ed25519.PrivateKey) ed25519.PrivateKey {
+	seed := sha256.Sum256(append([]byte("skein/5 deputy "), owner.Seed()...))
+	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // Moderate signs what draft returns with the owner's key, or if that is nil with the node's. Unless it fails, done is
 // called once the records are stored and count.
 func (g *Guard) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) error {
+	records, err := g.sign(owner, draft)
+	if err == nil {
+		g.signed, g.signers = append(g.signed, records...), append(g.signers, done)
+	}
+	return err
+}
+
+// sign returns those of the drafted records that are new.
+func (g *Guard) sign(owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error)) (records []*record.Record, err error) {
 	signer, key, err := g.Signer(owner)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	drafts, err := draft(signer)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	_, own := g.book.Role(g.self())
 	for _, d := range drafts {
-		g.signed = append(g.signed, d.Sign(g.config.Channel, key))
+		var r *record.Record
+		switch d.Under {
+		case signer.Under:
+			r = d.Sign(g.config.Channel, key)
+		case own:
+			r = d.Sign(g.config.Channel, g.config.Key)
+		default:
+			r = d.Sign(g.config.Channel, spareKey(owner))
+		}
+		if !g.book.Has(r.ID) {
+			records = append(records, r)
+		}
 	}
-	g.signers = append(g.signers, done)
-	return nil
+	return records, g.book.CheckQuota(slices.Concat(g.storing, g.signed, records))
 }
 
 // Leave ends all writing. Calls of Moderate that wait for a write get why.
@@ -75,12 +108,15 @@ func (g *Guard) Leave(why error) {
 
 func (g *Guard) writeAt() mono.Time {
 	switch {
-	case g.writing || !g.book.Dirty() && len(g.signers) == 0 && g.writeErr == nil:
-		return mono.Never
+	case g.writing:
 	case len(g.signers) > 0:
 		return g.now()
+	case g.book.Dirty() || g.writeErr != nil:
+		return max(g.retryAt, g.now())
+	case g.purging():
+		return g.stragglers.due
 	}
-	return max(g.retryAt, g.now())
+	return mono.Never
 }
 
 // planWrite puts a change at the log's durable end, which stays where it is until the same commit has stored the change.
@@ -90,8 +126,11 @@ func (g *Guard) planWrite() *commits.Task {
 		commits.Notify(signers, g.left)
 		return nil
 	}
+	if g.purging() && g.stragglers.due <= g.now() {
+		g.signed = append(g.signed, g.redactStragglers()...)
+	}
 	w := g.book.Begin(g.config.Store.End(), g.config.Rand.Uint64(), g.signed)
-	g.signed, g.signers = nil, nil
+	g.storing, g.signed, g.signers = g.signed, nil, nil
 	var size int64
 	run := func() (err error) {
 		size, err = w.Save(g.config.FS, g.config.Channel)
@@ -99,7 +138,7 @@ func (g *Guard) planWrite() *commits.Task {
 	}
 	return &commits.Task{Run: run, Finish: func(err error) {
 		g.member.Touch()
-		g.writing, g.writeErr = false, err
+		g.storing, g.writing, g.writeErr = nil, false, err
 		if g.book.Finish(w, size, err); err == nil {
 			g.written(w)
 		} else {
@@ -123,7 +162,7 @@ func (g *Guard) written(w *minutes.Write) {
 		g.stale = true
 		g.exchange.Added(g.now(), w.Signed)
 	}
-	if g.erasingDue() {
+	if g.reviewStragglers(); g.erasingDue() {
 		g.erase()
 	}
 	if w.Change != nil || slices.ContainsFunc(w.Saved, func(r *record.Record) bool { return r.Kind == record.Grant }) {

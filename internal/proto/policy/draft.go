@@ -16,15 +16,23 @@ var ErrForbidden = errors.New("not allowed")
 // ErrUnknownInvite means that a key is not known as an invite's, or is a member's.
 var ErrUnknownInvite = errors.New("this node knows no invite with that key")
 
-var errRank = fmt.Errorf("%w: only the owner can appoint a moderator or act against another, and nobody can become the owner", ErrForbidden)
+// ErrRank is the ErrForbidden of a call against a key that the signer does not outrank.
+var ErrRank = fmt.Errorf("%w: only the owner can appoint a moderator or act against another, and nobody can become the owner", ErrForbidden)
 
 // Signer drafts the records of the owner or of one moderator, from what the state holds.
 type Signer struct {
 	state *State
 	rank  record.Role
 	// Under is the grant that its records name.
-	Under record.ID
+	Under    record.ID
+	deputies Deputies
 }
+
+// State returns the records that it drafts from.
+func (g Signer) State() *State { return g.state }
+
+// IsOwner reports whether it is the owner.
+func (g Signer) IsOwner() bool { return g.rank == record.Owner }
 
 // Signer returns a key as a signer, or ErrForbidden.
 func (s *State) Signer(key wire.Key) (Signer, error) {
@@ -35,7 +43,7 @@ func (s *State) Signer(key wire.Key) (Signer, error) {
 	if role < record.Moderator {
 		return Signer{}, fmt.Errorf("%w: only a moderator or the channel's owner can do that", ErrForbidden)
 	}
-	return Signer{s, role, under}, nil
+	return Signer{state: s, rank: role, Under: under}, nil
 }
 
 // Invite drafts the record that lets a key admit members.
@@ -49,9 +57,9 @@ func (g Signer) Invite(key wire.Key, role record.Role) ([]record.Draft, error) {
 // SetRole drafts the records that give a key a role. If that cannot write, only the posts in keep go on standing.
 func (g Signer) SetRole(key wire.Key, role record.Role, keep []wire.PostID) ([]record.Draft, error) {
 	present, _ := g.state.Role(key)
-	switch {
-	case max(present, role) >= g.rank || key == g.state.owner:
-		return nil, errRank
+	switch err := g.mayGive(key, role); {
+	case err != nil:
+		return nil, err
 	case role > present && role == record.Reader && !slices.ContainsFunc(g.state.about[key], (*act).mutes):
 		// The key may be writing under a join that the signer has yet to see.
 		grant, err := g.Grant(key, role)
@@ -62,6 +70,50 @@ func (g Signer) SetRole(key wire.Key, role record.Role, keep []wire.PostID) ([]r
 		return nil, nil
 	}
 	return g.lower(key, role, keep, nil), nil
+}
+
+// Lower is SetRole that never raises a key.
+func (g Signer) Lower(key wire.Key, role record.Role, keep []wire.PostID) ([]record.Draft, error) {
+	if err := g.mayGive(key, role); err != nil {
+		return nil, err
+	}
+	return g.lower(key, role, keep, nil), nil
+}
+
+func (g Signer) mayGive(key wire.Key, role record.Role) error {
+	if present, _ := g.state.Role(key); max(present, role) >= g.rank || key == g.state.owner {
+		return ErrRank
+	}
+	if role < record.Writer && g.state.onlyInvite(key) { // that would shut out those whose joins the signer lacks
+		return fmt.Errorf("%w: that is the key of an invite, which can only be revoked", ErrForbidden)
+	}
+	return nil
+}
+
+// onlyInvite reports whether a key is an invite's and no member's. A moderator can call any key an invite's.
+func (s *State) onlyInvite(key wire.Key) bool {
+	for range s.passes(key) {
+		return false
+	}
+	return s.IsInvite(key)
+}
+
+// MustKeep reports whether an earlier Lower has put one of a key's posts or records out of the reach of the signer's.
+func (g Signer) MustKeep(key wire.Key, deed record.ID) bool { return g.state.keeps(key, deed, g.rank) }
+
+// Outlasts reports how a key would keep a role if a revocation left it out: by a join that an earlier one has kept,
+// or otherwise, by a grant or another invite.
+func (g Signer) Outlasts(key, invite wire.Key) (kept, otherwise bool) {
+	var admitted bool
+	for grant, stands := range g.state.passes(key) {
+		if stands && grant.Subject != invite {
+			otherwise, admitted = true, admitted || g.state.roleFor(key, grant, nil) > record.None
+		}
+	}
+	kept = slices.ContainsFunc(g.state.joins.of(key), func(j *join) bool {
+		return j.stands && j.grant.Subject == invite && g.MustKeep(invite, j.id) && g.state.roleFor(key, j.grant, nil) > record.None
+	})
+	return kept, otherwise && (admitted || kept)
 }
 
 func (a *act) mutes() bool { return a.lowers() && a.Role < record.Writer }
@@ -83,11 +135,7 @@ func (g Signer) Grant(key wire.Key, role record.Role) ([]record.Draft, error) {
 
 // Revoke drafts the records that close an invite. The members that are known to have used it stay, but for those in except.
 func (g Signer) Revoke(invite wire.Key, except []wire.Key) ([]record.Draft, error) {
-	// A moderator can call any key an invite's, and revoking a member's would ban it.
-	for range g.state.passes(invite) {
-		return nil, ErrUnknownInvite
-	}
-	if !g.state.IsInvite(invite) {
+	if !g.state.onlyInvite(invite) { // revoking a member's key would ban it
 		return nil, ErrUnknownInvite
 	}
 	return g.lower(invite, record.None, nil, except), nil
@@ -131,8 +179,10 @@ func (g Signer) Redact(posts []wire.PostID, seats []Seat) ([]record.Draft, error
 	}
 	slices.SortFunc(d.List, record.ID.Compare)
 	trial := &act{Record: &record.Record{Draft: d}, grant: g.state.held[g.Under]}
-	if slices.ContainsFunc(seats, func(seat Seat) bool { return g.state.spares(trial, seat) }) {
-		return nil, errRank
+	for _, seat := range seats {
+		if role, _ := g.state.Role(seat.Author); g.state.spares(trial, seat) || role >= g.rank && seat.Author != g.state.signer(trial) {
+			return nil, ErrRank
+		}
 	}
 	return split(d, posts), nil
 }
@@ -159,8 +209,9 @@ func (g Signer) demotions(key wire.Key) (ids []record.ID) {
 	return ids
 }
 
-// split returns as many copies of d as it takes to add posts to their lists.
+// split returns as many copies of d as it takes to add posts to their lists. The same posts give the same records.
 func split(d record.Draft, posts []wire.PostID) (drafts []record.Draft) {
+	posts = slices.Compact(slices.SortedFunc(slices.Values(posts), func(a, b wire.PostID) int { return record.ID(a).Compare(record.ID(b)) }))
 	for chunk := range slices.Chunk(posts, max(1, record.MaxList-len(d.List))) {
 		part := d
 		part.List = slices.Clone(d.List)

@@ -84,8 +84,8 @@ func (s *State) judge(grant *act, id *record.ID) bool {
 	return grant == nil || grant.stands && s.roleFor(grant.Subject, grant, id) == grant.Role
 }
 
-// Add adds a record, unless it is held or does not lead to the owner. It returns the records by which a message that
-// had its pass before may now be judged differently.
+// Add adds a record, unless it is held or does not lead to the owner. It returns the records by which a message may now
+// be judged differently. A pass that arrives void is one: the app may have read its messages before the folder lost them.
 func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	a := s.root(r)
 	if a == nil || s.Has(r.ID) {
@@ -94,8 +94,10 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	if s.signed[s.signer(a)] += len(r.Raw); r.Kind == record.Join {
 		j := &join{grant: a.grant, id: r.ID, subject: r.Subject, signatures: r.JoinSignatures()}
 		s.joins.add(j)
-		s.joins.setStands(j, s.judge(j.grant, &j.id))
-		return nil
+		if s.joins.setStands(j, s.judge(j.grant, &j.id)) {
+			return nil
+		}
+		return []*record.Record{r}
 	}
 	s.held[r.ID], s.arrived = a, append(s.arrived, a)
 	if r.Kind == record.Redact {
@@ -105,7 +107,10 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	} else if r.Kind != record.Move {
 		s.about[r.Subject] = append(s.about[r.Subject], a)
 	}
-	if !s.rejudge(a) || r.Kind != record.Lower && r.Kind != record.Redact {
+	if !s.rejudge(a) && r.Kind == record.Grant {
+		return []*record.Record{r}
+	}
+	if !a.stands || r.Kind != record.Lower && r.Kind != record.Redact {
 		return nil
 	}
 	changed = []*record.Record{r}
@@ -149,14 +154,18 @@ func (a *act) lowers() bool { return a.Kind == record.Lower && a.stands }
 
 // roleFor returns the role that a grant gives key for one post or record, or with nil for a new one.
 func (s *State) roleFor(key wire.Key, grant *act, deed *record.ID) record.Role {
-	role, about := grant.Role, s.about[key]
-	for _, lower := range about {
-		keeps := func(other *act) bool { return other.lowers() && other.rank() >= lower.rank() && other.Lists(*deed) }
-		if lower.lowers() && lower.Role < role && !lifts(grant, lower) && s.reaches(lower, key, grant) && (deed == nil || !slices.ContainsFunc(about, keeps)) {
+	role := grant.Role
+	for _, lower := range s.about[key] {
+		if lower.lowers() && lower.Role < role && !lifts(grant, lower) && s.reaches(lower, key, grant) && (deed == nil || !s.keeps(key, *deed, lower.rank())) {
 			role = lower.Role
 		}
 	}
 	return role
+}
+
+// keeps reports whether one of a key's posts or records is excepted from its Lowers of a rank.
+func (s *State) keeps(key wire.Key, deed record.ID, rank record.Role) bool {
+	return slices.ContainsFunc(s.about[key], func(a *act) bool { return a.lowers() && a.rank() >= rank && a.Lists(deed) })
 }
 
 // lifts reports whether a grant was given in spite of a Lower.

@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -31,6 +32,20 @@ func (s *State) Consider(r *record.Record) (Prospect, bool) {
 	signer := s.signer(a)
 	listed := slices.ContainsFunc(s.about[signer], func(lower *act) bool { return lower.lowers() && lower.Lists(r.ID) })
 	return Prospect{signer, s.judge(a.grant, &r.ID), a.grant != nil && s.signed[signer]+len(r.Raw) > quota && !listed}, true
+}
+
+// CheckQuota fails if members would refuse some of the records that a moderator is about to sign.
+func (s *State) CheckQuota(records []*record.Record) error {
+	added := map[wire.Key]int{}
+	for _, r := range records {
+		if a := s.root(r); a != nil && a.grant != nil {
+			signer := s.signer(a)
+			if added[signer] += len(r.Raw); s.signed[signer]+added[signer] > quota {
+				return fmt.Errorf("%w: members store no more than %d MiB of a moderator's records, so it takes another moderator or the owner", ErrForbidden, quota>>20)
+			}
+		}
+	}
+	return nil
 }
 
 // Has reports whether a record is held.
@@ -186,4 +201,9 @@ func (s *State) Move() (latest *record.Record) {
 		}
 	}
 	return latest
+}
+
+// HasMove reports whether one of that edition is held, if only a void one.
+func (s *State) HasMove(edition uint64) bool {
+	return slices.ContainsFunc(s.arrived, func(a *act) bool { return a.Kind == record.Move && a.Edition == edition })
 }

@@ -37,6 +37,11 @@ func (s *State) HasPass(seat Seat) bool {
 	return s.anyPass(seat, func(*act, bool) bool { return true })
 }
 
+// CameBy reports whether a seat rests on a join by an invite.
+func (s *State) CameBy(seat Seat, invite wire.Key) bool {
+	return s.anyPass(seat, func(grant *act, _ bool) bool { return grant.Subject == invite })
+}
+
 // Stands reports whether a message is to be shown.
 func (s *State) Stands(h Header) bool {
 	return s.anyPass(h.Seat, func(grant *act, stands bool) bool {

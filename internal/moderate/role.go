@@ -1,0 +1,224 @@
+package moderate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/policy"
+)
+
+var (
+	errDrop = fmt.Errorf("%w: a post to drop would stand, since its author may write or an earlier mute or ban has kept it; redact it instead", policy.ErrForbidden)
+	errKeep = fmt.Errorf("%w: the role is set, but a post to keep stays void, by the owner's word or with the author's admission", policy.ErrForbidden)
+)
+
+// RoleChange is a call that gives a key a role.
+type RoleChange struct {
+	Key        wire.Key
+	Role       record.Role
+	Keep, Drop []wire.PostID
+	// Erase redacts the key's posts, but for those in Keep.
+	Erase bool
+	// Partial takes what the node knows for enough.
+	Partial bool
+	// Lowers says that the call must not raise the key, whatever has become of it. Run sets it if the call starts as a lowering.
+	Lowers bool
+}
+
+// Run carries it out.
+func (c *RoleChange) Run(n Node) error {
+	err := try(n, func(g policy.Signer) ([]record.Draft, error) {
+		c.Lowers = c.Lowers || c.Role < c.present(g) || c.Role == record.None || c.Role == record.Reader && !g.State().Bars(c.Key)
+		return c.set(g, nil)
+	})
+	if err != nil {
+		return err
+	}
+	if c.Erase && c.Lowers && c.Role < record.Writer {
+		return c.purge(n)
+	}
+	unsure, err := c.round(n)
+	if unsure && err == nil { // the key itself may answer now
+		_, err = c.round(n)
+	}
+	return err
+}
+
+func (c *RoleChange) present(g policy.Signer) record.Role {
+	role, _ := g.State().Role(c.Key)
+	return role
+}
+
+func (c *RoleChange) wrote(h policy.Header) bool { return h.Author == c.Key }
+
+// alone reports whether no third key has a role.
+func (c *RoleChange) alone(g policy.Signer, self wire.Key) bool {
+	return !slices.ContainsFunc(g.State().Members(), func(m policy.Member) bool { return m.Key != self && m.Key != c.Key })
+}
+
+// set drafts the change of the role alone.
+func (c *RoleChange) set(g policy.Signer, keep []wire.PostID) ([]record.Draft, error) {
+	if c.Lowers && c.present(g) < c.Role && g.State().Knows(c.Key) {
+		return g.Lower(c.Key, c.Role, keep)
+	}
+	return g.SetRole(c.Key, c.Role, keep)
+}
+
+// round takes the steps once. Unsure means that the owner has raised a key unchecked, which may be a moderator elsewhere.
+func (c *RoleChange) round(n Node) (unsure bool, err error) {
+	var s survey
+	if !c.Partial {
+		s.stale = n.CatchUp(false)
+	}
+	if drop := setOf(c.Drop); c.Role < record.Writer || c.Erase || len(drop) > 0 {
+		if err := s.scan(n, func(h policy.Header) bool { return c.wrote(h) || drop[h.Post] }); err != nil {
+			return false, err
+		}
+	}
+	keep, self := c.Keep, n.Key()
+	if c.Partial { // without a nonce, this may be the very ban that has been lifted elsewhere
+		s.gapped, keep = nil, append(slices.Clip(keep), n.Nonce())
+	}
+	err = n.Sign(func(g policy.Signer) ([]record.Draft, error) {
+		unsure = s.stale != nil && g.IsOwner() && c.Role < record.Moderator && !c.alone(g, self)
+		return c.draft(g, &s, keep)
+	})
+	if err != nil {
+		return false, err
+	}
+	return unsure, c.check(n, &s)
+}
+
+func (c *RoleChange) draft(g policy.Signer, s *survey, keep []wire.PostID) ([]record.Draft, error) {
+	if drop := setOf(c.Drop); c.Role < record.Writer && !c.Erase {
+		keep = slices.Concat(keep, s.posts(func(h policy.Header) bool { return c.wrote(h) && !drop[h.Post] && g.State().Stands(h) }))
+	}
+	drafts, err := c.set(g, keep)
+	if err != nil {
+		return nil, err
+	}
+	raises := len(drafts) > 0 && drafts[0].Kind == record.Grant
+	voids := !raises && c.Role < record.Writer
+	switch {
+	case !raises && s.stale != nil:
+		return nil, s.stale
+	case voids && s.gapped != nil:
+		return nil, s.gapped
+	case c.dropStands(g, s, voids):
+		return nil, errDrop
+	}
+	erasure, err := c.erasure(g, s)
+	return append(drafts, erasure...), err
+}
+
+// dropStands reports whether a dropped post would still be shown.
+func (c *RoleChange) dropStands(g policy.Signer, s *survey, voids bool) bool {
+	if len(c.Drop) == 0 || c.Erase {
+		return false
+	}
+	keep, seen := setOf(c.Keep), setOf(s.posts(func(policy.Header) bool { return true }))
+	shown := setOf(s.posts(func(h policy.Header) bool { return c.wrote(h) && g.State().Stands(h) && !g.State().Redacted(h) }))
+	return slices.ContainsFunc(c.Drop, func(post wire.PostID) bool {
+		return !keep[post] && (shown[post] && !voids || (shown[post] || !seen[post]) && g.MustKeep(c.Key, record.ID(post)))
+	})
+}
+
+// erasure drafts the redaction that Erase asks for.
+func (c *RoleChange) erasure(g policy.Signer, s *survey) ([]record.Draft, error) {
+	if !c.Erase {
+		return nil, nil
+	}
+	keep := setOf(c.Keep)
+	return g.Redact(s.posts(func(h policy.Header) bool { return c.wrote(h) && !keep[h.Post] && !g.State().Redacted(h) }), nil)
+}
+
+// check compares the result with the request.
+func (c *RoleChange) check(n Node, s *survey) error {
+	keep, drop := setOf(c.Keep), setOf(c.Drop)
+	return n.Look(func(g policy.Signer) error {
+		state, role := g.State(), c.present(g)
+		if role > c.Role || role < c.Role && !c.Lowers {
+			return errOvertaken
+		}
+		kept := setOf(s.posts(func(h policy.Header) bool { return keep[h.Post] && state.Stands(h) }))
+		for _, h := range s.messages {
+			switch {
+			case !c.wrote(h) || kept[h.Post]:
+			case keep[h.Post] && c.Lowers && c.Role < record.Writer:
+				return errKeep
+			case !keep[h.Post] && (c.Erase || drop[h.Post] && state.Stands(h)) && !state.Redacted(h):
+				return errOvertaken
+			}
+		}
+		if lack := cmp.Or(s.stale, s.gapped); c.Erase && lack != nil {
+			return fmt.Errorf("%w; it has set the role, and erased the posts that it has", lack)
+		}
+		return nil
+	})
+}
+
+// purge stops a spammer before it catches up, with a ban that cannot reach a moderator. The key may have become one
+// unseen, and the owner's own ban would then void all that it has done.
+func (c *RoleChange) purge(n Node) error {
+	var s survey
+	self := n.Key()
+	asksFirst := c.Key == self || n.AsksOnly(c.Key) // since nobody would answer after the ban
+	err := n.Look(func(g policy.Signer) error {
+		asksFirst = asksFirst || c.alone(g, self)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if asksFirst {
+		s.stale = n.CatchUp(false)
+	}
+	nonce := n.Nonce()
+	keep := slices.Concat(c.Keep, []wire.PostID{policy.PurgeMark, nonce})
+	restrain := func(g policy.Signer) ([]record.Draft, error) {
+		if c.Partial {
+			return g.Lower(c.Key, c.Role, keep)
+		}
+		return g.Restrain(c.Key, c.Role, keep), nil
+	}
+	if !asksFirst || s.stale != nil {
+		if err := n.Sign(restrain); err != nil {
+			return err
+		}
+	}
+	if !asksFirst {
+		s.stale = n.CatchUp(false)
+	}
+	if err := s.scan(n, c.wrote); err != nil {
+		return err
+	}
+	if c.Partial {
+		s.stale, s.gapped = nil, nil
+	}
+	var refusal error
+	err = n.Sign(func(g policy.Signer) ([]record.Draft, error) {
+		drafts, err := g.Lower(c.Key, c.Role, keep)
+		switch {
+		case errors.Is(err, policy.ErrRank): // what it wrote before its appointment is to stand again
+			refusal = err
+			before := g.State().Without(policy.Header{Seat: policy.Seat{Author: c.Key}}, func(r *record.Record) bool { return r.Lists(record.ID(nonce)) })
+			return g.Revive(c.Key, s.posts(func(h policy.Header) bool { return before.Stands(h) && !g.State().Stands(h) })), nil
+		case err != nil:
+			return nil, err
+		case s.stale != nil:
+			if drafts, _ = restrain(g); c.present(g) == record.Moderator {
+				refusal = fmt.Errorf("%w; it has erased the posts that it has, but the key is still a moderator", s.stale)
+			}
+		}
+		erasure, err := c.erasure(g, &s)
+		return append(drafts, erasure...), err
+	})
+	if err := cmp.Or(err, refusal); err != nil {
+		return err
+	}
+	return c.check(n, &s)
+}

@@ -1,0 +1,133 @@
+package skein
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/moderate"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/store"
+)
+
+// A moderator's call waits catchUpWait for its Sync. While the node seems up to date it waits up to longCatchUpWait, which
+// outlasts the link to a neighbour that has vanished.
+const catchUpWait, longCatchUpWait = 4 * time.Second, 15 * time.Second
+
+// moderator is a channel as one call of an [Admin] sees it. It implements [moderate.Node].
+type moderator struct {
+	Admin
+	ctx context.Context
+}
+
+func (m moderator) Key() wire.Key { return wire.Key(m.channel.node.Key()) }
+
+func (m moderator) Nonce() (nonce wire.PostID) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+func (m moderator) Sign(draft moderate.Drafter) error { return m.sign(m.ctx, draft) }
+
+func (m moderator) Look(read func(policy.Signer) error) error {
+	return m.channel.with(func(mono.Time) error {
+		signer, _, err := m.channel.inner.Signer(m.owner)
+		if err != nil {
+			return err
+		}
+		return read(signer)
+	})
+}
+
+func (c *Channel) hasKeepers() bool { return query(c, (*engine.Channel).Visits) }
+
+func (m moderator) AsksOnly(key wire.Key) bool {
+	linked := m.channel.Status().Neighbours
+	return len(linked) > 0 && !m.channel.hasKeepers() && !slices.ContainsFunc(linked, func(n Neighbour) bool { return n.Key != Key(key) })
+}
+
+func (m moderator) CatchUp(joins bool) error {
+	c := m.channel
+	ctx, cancel := context.WithTimeout(m.ctx, longCatchUpWait)
+	defer cancel()
+	impatience := time.AfterFunc(catchUpWait, func() {
+		defer cancel()
+		for status := range c.Watch(ctx) {
+			if !status.Synced || status.Recovering != "" || c.hasKeepers() {
+				return
+			}
+		}
+	})
+	defer impatience.Stop()
+	if why := c.catchUp(ctx, joins); why != "" {
+		return fmt.Errorf("%w: %s", ErrPartial, why)
+	}
+	return nil
+}
+
+// catchUp syncs, and returns why the node may still be behind when ctx ends, or "". If the channel has keepers they must
+// end the Sync, since the neighbours may all lack a kept message.
+func (c *Channel) catchUp(ctx context.Context, joins bool) string {
+	_ = c.with(func(now mono.Time) error {
+		c.inner.Stay(now)
+		return nil
+	})
+	basis, err := ByNeighbours, error(nil)
+	if !c.hasKeepers() {
+		basis, err = c.SyncBy(ctx, ByNeighbours)
+	}
+	if basis != ByKeepers && c.hasKeepers() { // it may have learnt of them meanwhile
+		basis, err = c.SyncBy(ctx, ByKeepers)
+	}
+	why := "it is not up to date"
+	if err != nil {
+		return why
+	}
+	for status := range c.Watch(ctx) {
+		switch {
+		case !status.Synced:
+		case status.Recovering != "":
+			why = "it is recovering"
+		case joins && !status.RecordsSynced:
+			why = "it has yet to hear who has joined"
+		case basis != ByKeepers && !query(c, (*engine.Channel).IsWitness):
+			return "its neighbours have only just come online themselves, and other members do not answer"
+		default:
+			return ""
+		}
+	}
+	return why
+}
+
+func (m moderator) Scan(match func(policy.Header) bool) (found []policy.Header, whole bool, err error) {
+	c := m.channel
+	r := reader{channel: c, position: c.Start(), skipsChanges: true, entries: make([]store.Entry, maxBatch)}
+	for m.ctx.Err() == nil {
+		entries, err := r.next(maxBatch, func() {})
+		if errors.Is(err, ErrTrimmed) {
+			r.position = c.Start()
+			continue
+		}
+		if len(entries) == 0 { // only now, since trimming or damage may have overtaken the scan
+			return found, query(c, hasWholeHistory), err
+		}
+		r.position = Position(entries[len(entries)-1].Position)
+		for _, e := range entries {
+			if h := policy.HeaderOf(e.Message); match(h) {
+				found = append(found, h)
+			}
+		}
+	}
+	return nil, false, m.ctx.Err()
+}
+
+func hasWholeHistory(inner *engine.Channel) bool {
+	s := inner.Status()
+	return s.Floor == 0 && inner.First().Index == 0 && s.Skipped == 0 && s.Recovering == ""
+}
