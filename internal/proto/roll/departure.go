@@ -16,7 +16,7 @@ import (
 
 // A leaver deletes its copy only once a member that is staying has shown that it holds all of it and the roll, or each member
 // on the roll has left or has all of it that it wants. One such heir is enough, since it has the same duty, unless its retention
-// would delete what the leaver's keeps. No timer ends the wait.
+// would delete what the leaver's keeps, or it is a keeper that some member has not heard of. No timer ends the wait.
 
 const (
 	// A leaver that waits dials the absent members after firstSeek, and then ever more rarely, up to rarestSeek.
@@ -228,13 +228,17 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 		k.seekAt = now.Add(k.seekGap)
 		k.recall()
 		k.member.Seek()
-		for _, p := range k.member.Peers() {
-			if n := k.neighbours.At(p); n.heir != nil && n.heir.done {
-				n.heir = nil
-			}
-		}
+		k.askDeclinersAgain()
 	}
 	k.due = min(k.due, k.seekAt)
+}
+
+func (k *Keeper) askDeclinersAgain() {
+	for _, p := range k.member.Peers() {
+		if n := k.neighbours.At(p); n.heir != nil && n.heir.done {
+			n.heir = nil
+		}
+	}
 }
 
 func (k *Keeper) bequeathsTo(p *mesh.Peer) bool {
@@ -288,7 +292,7 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	if rest, ok := k.nextPart(h); !ok || len(rest) > 0 || h.edition != k.edition {
 		return
 	}
-	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(k.member.Limits())
+	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(k.member.Limits()) || k.hidesLog(from)
 	if id := idOf(from); !h.declines {
 		k.inherited = k.edition
 	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {

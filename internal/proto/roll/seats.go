@@ -22,6 +22,7 @@ type seat struct {
 // SetFleet takes the list of the channel's fleet.
 func (k *Keeper) SetFleet(now mono.Time, list *fleet.List, channel wire.ChannelID) {
 	k.seats = nil
+	k.noteFleet(list.Fleet)
 	for i, s := range list.Shards[fleet.ShardOf(channel)] {
 		k.seats = append(k.seats, seat{list.Keepers[s.Keeper].Key, s.Since*fleet.Seats + uint64(i)})
 	}
