@@ -97,6 +97,7 @@ func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
 	if r.Err() != nil || f.Number > 0 && !c.MayServe(f.Key) {
 		return
 	}
+	c.roll.HeardFleet(c.now(), from.Peer, f.Key)
 	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)
 	if c.node.keeper == nil && len(f.Keepers) > 0 && (visit.Edition{Fleet: f.Key, Number: f.Number}).Beats(own) {
 		c.guest.FetchList(f)
