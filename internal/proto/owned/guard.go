@@ -102,18 +102,25 @@ func (g *Guard) self() wire.Key { return wire.KeyOf(g.config.Key) }
 func (g *Guard) Papers() *papers.Exchange { return g.exchange }
 
 // UseInvite joins by the invite in the settings, if that gives a better role than the member has.
+// Until it has first been up to date an equal role will do, since its earlier invite may have been revoked.
 func (g *Guard) UseInvite() {
 	if g == nil {
 		return
 	}
 	ownership := g.config.Settings.Owned
 	records := ownership.Records(g.config.Channel)
-	if len(records) > 0 && g.Role() < records[len(records)-1].Role {
+	if len(records) > 0 && (g.Role() < records[len(records)-1].Role || g.prefers(records[len(records)-1])) {
 		records = append(records, ownership.Join(g.config.Channel, g.config.Key))
 	}
 	if records = slices.DeleteFunc(records, func(r *record.Record) bool { return !g.Take(r, true) }); len(records) > 0 {
 		g.exchange.Added(g.now(), records)
 	}
+}
+
+// prefers reports whether the member should write under an invite in place of an earlier one.
+func (g *Guard) prefers(invite *record.Record) bool {
+	role, under := g.book.OwnRole(g.self())
+	return g.config.Settings.Joining && role == invite.Role && role > record.None && g.book.Record(under).Kind == record.Invite
 }
 
 // Take implements papers.Member.
@@ -150,9 +157,7 @@ func (g *Guard) Tick() {
 		if g.config.Graph.Rejudge(); g.config.Graph.Copies() > 0 {
 			g.member.WatchGaps()
 		}
-		if m := g.book.Move(); m != nil && m.Edition != g.config.Settings.Move.Edition {
-			_ = g.member.Move(frame.Move{Edition: m.Edition, List: m.Introducers}) // a bad list changes nothing
-		}
+		g.followMove()
 		g.member.Rejudged()
 	}
 	if g.erasingDue() {
@@ -161,6 +166,17 @@ func (g *Guard) Tick() {
 	if g.writeAt() <= g.now() {
 		g.writing = true
 		g.config.Commits.Enqueue(g.planWrite)
+	}
+}
+
+// followMove takes the introducers of the Move that counts. If all have become void, it goes back to those from before them.
+func (g *Guard) followMove() {
+	s := g.config.Settings
+	switch m := g.book.Move(); {
+	case m != nil && m.Edition != s.Move.Edition:
+		_ = g.member.Move(frame.Move{Edition: m.Edition, List: m.Introducers}) // a bad list changes nothing
+	case m == nil && s.Move.Edition != 0 && s.Unmoved != nil && g.book.HasMove(s.Move.Edition):
+		_ = g.member.Move(*s.Unmoved)
 	}
 }
 
@@ -173,11 +189,11 @@ func (g *Guard) Ask() {
 
 // UpToDate reports whether those count here. It leaves out the joins, which a message fetches if it needs one.
 func (g *Guard) UpToDate() bool {
-	return g == nil || g.exchange.Synced(record.OfJoins) && !g.book.Changing()
+	return g == nil || g.exchange.Synced(record.OfJoins) && !g.Changing()
 }
 
 // Changing reports whether records have come whose effect the app cannot read yet.
-func (g *Guard) Changing() bool { return g != nil && g.book.Changing() }
+func (g *Guard) Changing() bool { return g != nil && (g.book.Changing() || g.purging()) }
 
 // Status reports whether the member has all the records that its neighbours have, and whether it has refused any for want of room.
 func (g *Guard) Status() (synced, full bool) {
@@ -210,5 +226,12 @@ func (g *Guard) Grant() wire.GrantRef {
 		return wire.GrantRef{}
 	}
 	_, under := g.book.OwnRole(g.self())
+	if s := g.config.Settings; s.Joining {
+		for _, r := range s.Owned.Records(g.config.Channel) {
+			if r.Kind == record.Invite && g.prefers(r) && g.book.Stands(policy.Header{Seat: policy.Seat{Author: g.self(), Under: r.ID.Ref()}}) {
+				under = r.ID
+			}
+		}
+	}
 	return under.Ref()
 }
