@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -23,6 +24,14 @@ func (s *Store) Fault() error {
 		return s.fault
 	}
 	return cmp.Or(s.fault, s.unread.err, s.unreadFiles.err)
+}
+
+// CheckSettled returns an error while the store is Unsettled. A call that finds its work done must not succeed then.
+func (s *Store) CheckSettled() error {
+	if !s.unsettled {
+		return nil
+	}
+	return fmt.Errorf("what this start has found is not known to be on the disk: %w", cmp.Or(s.fault, ErrDamaged))
 }
 
 // Probe tries the disk, if there is a Fault. It reads at once, and has the next commit write.
@@ -48,6 +57,7 @@ func (s *Store) planProbe(c *Commit) {
 	if c.probes, s.probeDue = s.probeDue, false; c.probes {
 		log := &s.active().log
 		c.probeName, c.settles = s.path(probeName), !s.lost && (log.File == nil || !log.Excess)
+		c.settles = c.settles && (!s.unsettled || s.unreplayed() == nil)
 		for _, t := range [...]*framed.Tail{log, &s.outbox.Log} {
 			if t.File != nil {
 				c.syncs = append(c.syncs, t.File)

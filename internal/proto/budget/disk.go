@@ -29,15 +29,17 @@ type Disk struct {
 	// limit is 0 if there is none. Share is each channel's until shareAt.
 	limit, share int64
 	shareAt      mono.Time
+	// stored is true if the disk is known to have that limit.
+	stored bool
 	// Only tasks touch left, and leftBytes is its sum after the last of them.
 	left      folder.Left
 	leftBytes int64
 }
 
-// LoadDisk reads the limit that a folder has stored. Reserve may be nil.
-func LoadDisk(fs disk.FS, reserve store.Reserve, pipeline *commits.Pipeline) (*Disk, error) {
+// LoadDisk reads the limit that a folder has stored. Reserve may be nil. Synced is true if [folder.Settle] has just succeeded.
+func LoadDisk(fs disk.FS, reserve store.Reserve, pipeline *commits.Pipeline, synced bool) (*Disk, error) {
 	limit, err := folder.LoadBudget(fs)
-	return &Disk{fs: fs, reserve: reserve, commits: pipeline, limit: limit}, err
+	return &Disk{fs: fs, reserve: reserve, commits: pipeline, limit: limit, stored: synced}, err
 }
 
 // Limit returns the budget in bytes, or 0 if there is none.
@@ -46,7 +48,7 @@ func (d *Disk) Limit() int64 { return d.limit }
 // SetLimit replaces it once that is on disk. It then calls changed, if it is another, and done. After an error the old one stays.
 func (d *Disk) SetLimit(bytes int64, changed func(), done func(error)) {
 	finish := func(err error) {
-		if err == nil {
+		if d.stored = err == nil; d.stored {
 			if d.limit, d.share, d.shareAt = bytes, 0, 0; d.leftBytes > 0 {
 				d.LimitLeft()
 			}
@@ -55,7 +57,7 @@ func (d *Disk) SetLimit(bytes int64, changed func(), done func(error)) {
 		done(err)
 	}
 	d.commits.Enqueue(func() *commits.Task {
-		if bytes == d.limit {
+		if bytes == d.limit && d.stored {
 			done(nil)
 			return nil
 		}

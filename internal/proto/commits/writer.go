@@ -173,6 +173,9 @@ func (w *Writer) finish(p *part) {
 	if p.Roll != nil {
 		w.channel.RollNoted(errors.Join(p.err, p.rollErr))
 	}
+	if p.settings == nil { // they may be waiting for what an earlier run has written
+		p.settingsErr = w.store.CheckSettled()
+	}
 	Notify(p.waiting, errors.Join(p.err, p.settingsErr))
 	if p.commit != nil {
 		w.finishStore(p)

@@ -18,7 +18,7 @@ type Reopening = housekeeping.Opening
 // openFolder takes up the channels that the folder has stored.
 func (n *Node) openFolder() (err error) {
 	config := &n.config
-	if n.budget, err = budget.LoadDisk(config.FS, config.Reserve, n.commits); err != nil {
+	if n.budget, err = budget.LoadDisk(config.FS, config.Reserve, n.commits, config.Synced); err != nil {
 		return err
 	}
 	var stored []folder.Files

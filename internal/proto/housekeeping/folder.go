@@ -97,7 +97,7 @@ func inRuns(jobs []disk.SyncFunc) (runs []disk.SyncFunc) {
 
 func (f *Folder) storeOptions() store.Options {
 	options := f.config.Store
-	options.Salt = f.config.Rand.Uint64()
+	options.Salt, options.Unreplayed = f.config.Rand.Uint64(), f.config.Journal.Unreplayed
 	return options
 }
 

@@ -11,6 +11,9 @@ type Journal interface {
 	Start(salt [8]byte, stored bool) error
 	// Lost reports whether damage has taken writes that may have been in no other file.
 	Lost() bool
+	// Unreplayed returns why a file of that folder has yet to get its replay, or nil. What a start has found in the journal
+	// may be the bytes of a sync that failed, which the system shows until the next boot.
+	Unreplayed(dir string) error
 	// Plan begins a commit: it marks the batches that there is room for as Taken. It returns chores of one sync, which may
 	// run beside any other call. It may ask limit for the most bytes that the journal should take, which is 0 for none.
 	Plan(batches []*Batch, limit func() int64) (chores []Syncer)
@@ -59,6 +62,9 @@ func (NoJournal) Start([8]byte, bool) error { return nil }
 
 // Lost implements Journal.
 func (NoJournal) Lost() bool { return false }
+
+// Unreplayed implements Journal.
+func (NoJournal) Unreplayed(string) error { return nil }
 
 // Plan implements Journal.
 func (NoJournal) Plan([]*Batch, func() int64) []Syncer { return nil }
