@@ -158,3 +158,22 @@ func TestFileThatCannotBeMendedIsShownAndRarelyFetched(t *testing.T) {
 	keeper.hears(2*time.Minute, ids[len(ids)-1])
 	s.expect(keeper.status().DiskError == nil, "the status shows that it is over")
 }
+
+func TestAnAppHasTimeToReadOnceReadsWorkAgain(t *testing.T) {
+	t.Parallel()
+	phone, ids := sealedHistory()
+	s := newStory(t, setting{})
+	reader := s.keeperOf(phone)
+	reader.failReads(memdisk.OpRead, logExt)
+	reader.stall(false)
+	s.within(5*time.Second, "a read fails", func() bool { return reader.status().DiskError != nil })
+	reader.stall(true)
+	reader.invite.RetainBytes = 64 << 10
+	reader.do(func() { reader.node.Join(s.world.now, reader.invite, func(*engine.Channel, error) {}) })
+	s.wait(time.Minute)
+	reader.sabotage = nil
+	s.throughout(8*time.Second, "nothing is trimmed", func() bool { return reader.channel.First().Index == 0 })
+	reader.stall(false)
+	reader.hears(time.Second, ids...)
+	s.within(15*time.Second, "trimming goes on", func() bool { return reader.channel.First().Index > 0 })
+}

@@ -72,7 +72,10 @@ func (c *Channel) probe() {
 		c.planRecheck()
 		c.settled()
 		c.emit(Event{Kind: Readable})
-	} else if unreadable {
+	}
+	if unreadable {
+		c.trimming.Unreadable(c.now())
+		c.trim()
 		c.planUpkeep(0) // a neighbour may be able to mend it
 	}
 }
