@@ -110,6 +110,7 @@ func (s *Store) FinishCutBack(c *CutBack, err error) {
 		return
 	}
 	queued, redaction := s.waivers.Queued, s.redaction.again()
+	c.opened.voidTries = s.voidTries
 	*s = *c.opened
 	s.redaction, s.maintenanceDue = redaction, s.maintenanceDue || redaction.unsure
 	for _, w := range queued {

@@ -77,6 +77,7 @@ func (n *Node) renewSmallFiles() {
 		if c.touch(); c.disk.unread != nil {
 			unread, ids = append(unread, c), append(ids, c.ID())
 			c.amend(func(*Settings) {})
+			c.owned.RewriteRecords()
 		}
 	}
 	n.folder.Renew(ids, func() {

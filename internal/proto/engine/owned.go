@@ -31,6 +31,7 @@ func (c *Channel) openOwned(stored folder.Records) {
 		Channel: c.id, Key: n.key, Codec: n.config.Codec, Rand: n.rand, Out: c.queue,
 		FS: n.config.FS, Commits: n.commits, Store: c.store, Graph: c.graph, Settings: &c.settings,
 	}, (*services)(c), state, stored)
+	c.store.DiscountTries(state.VoidTries)
 	c.owned.UseInvite()
 }
 
