@@ -18,7 +18,7 @@ import (
 func TestLimitHoldsOnlyOnceItIsStored(t *testing.T) {
 	fs := memdisk.New()
 	pipeline := commits.New(fs, disk.NoJournal{}, nil)
-	d, _ := budget.LoadDisk(fs, nil, pipeline)
+	d, _ := budget.LoadDisk(fs, nil, pipeline, true)
 	set := func(bytes int64) (result error) {
 		d.SetLimit(bytes, func() {}, func(err error) { result = err })
 		commit := pipeline.Begin(0, nil)
@@ -35,7 +35,7 @@ func TestLimitHoldsOnlyOnceItIsStored(t *testing.T) {
 	}
 	fs.SetHook(nil)
 	fs.PowerLoss(nil)
-	if again, err := budget.LoadDisk(fs, nil, pipeline); err != nil || again.Limit() != 1000 {
+	if again, err := budget.LoadDisk(fs, nil, pipeline, true); err != nil || again.Limit() != 1000 {
 		t.Fatalf("a start finds %d, %v", again.Limit(), err)
 	}
 	if d.Divide(0, []int64{100, 900, 700}); d.Share() != 450 || d.Due(1) || !d.Due(mono.Time(budget.ShareEvery)) {

@@ -26,7 +26,7 @@ type node struct {
 
 func start(t *testing.T, fs *memdisk.Disk) *node {
 	n := &node{pipeline: commits.New(fs, disk.NoJournal{}, nil)}
-	room, err := budget.LoadDisk(fs, nil, n.pipeline)
+	room, err := budget.LoadDisk(fs, nil, n.pipeline, true)
 	if err == nil {
 		n.Folder, n.opened, err = housekeeping.Open(housekeeping.Config{
 			FS: fs, Journal: disk.NoJournal{}, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Rand: rand.NewChaCha8([32]byte{}),
