@@ -67,7 +67,14 @@ func OpenPush(text []byte, invite string) (*Push, error) {
 		}
 		invites = append(invites, parsed)
 	}
-	m, whole, err := skein.OpenPush(text, invites...)
+	return pushOf(skein.OpenPush(text, invites...))
+}
+
+// OpenPush opens the text of a push for one of the node's channels. Sends then fail with the code busy until the log has
+// the message, so that no reply overtakes it.
+func (n *Node) OpenPush(text []byte) (*Push, error) { return pushOf(n.node.OpenPush(text)) }
+
+func pushOf(m skein.Message, whole bool, err error) (*Push, error) {
 	if err != nil {
 		return nil, coded(err)
 	}

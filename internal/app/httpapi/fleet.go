@@ -37,12 +37,7 @@ func (s *server) openPush(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	m, whole, err := skein.OpenPush(text)
-	for _, c := range s.node.Channels() {
-		if err == nil && c.ID() == m.Channel {
-			m, whole, err = skein.OpenPush(text, c.Invite())
-		}
-	}
+	m, whole, err := s.node.OpenPush(text)
 	if err != nil {
 		return err
 	}

@@ -20,12 +20,43 @@ var ErrForgottenAnswer = errors.New("the message answers one that is older than 
 
 // checkOrder returns an error unless a new message would follow all that the app has sent, and the messages that it answers.
 func (c *Channel) checkOrder(answers []wire.ID) error {
-	err := c.checkAnswers(answers)
-	if errors.Is(err, ErrAsking) { // the questions must leave
+	err := cmp.Or(c.checkPushed(), c.checkAnswers(answers))
+	if errors.Is(err, ErrBusy) { // the questions must leave
 		c.touch()
 		c.node.settle()
 	}
 	return cmp.Or(err, c.checkLosses())
+}
+
+// NotePushed makes new messages wait for one that the app is to get in a push. The next commit stores that.
+func (c *Channel) NotePushed(id wire.ID) error {
+	pushed, room := c.composer.WithPushed(id)
+	if !room {
+		return ErrFull
+	}
+	c.storePushed(pushed)
+	return nil
+}
+
+func (c *Channel) storePushed(pushed []wire.ID) {
+	if !slices.Equal(pushed, c.settings.Pushed) {
+		c.amend(func(s *Settings) { s.Pushed = pushed })
+	}
+}
+
+// checkPushed returns an error while the log lacks such a message.
+func (c *Channel) checkPushed() error {
+	pushed := c.composer.Pushed()
+	if c.storePushed(pushed); len(pushed) == 0 {
+		return nil
+	}
+	if !c.Awake() {
+		return fmt.Errorf("%w: the log lacks message %v, which came in a push: wake and sync first", ErrBusy, pushed[0])
+	}
+	if c.watchGaps(); c.visitor != nil && c.visitor.Current() { // the keepers no longer have it
+		c.stay()
+	}
+	return fmt.Errorf("%w: %v came in a push", ErrAsking, pushed[0])
 }
 
 // checkAnswers returns an error unless the member has had the messages with these IDs. A new message's deps cover the

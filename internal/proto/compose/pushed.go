@@ -1,0 +1,31 @@
+package compose
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// A push gives the app a message that the log may lack. The app's next message must follow it, and a member cites only
+// what it holds. So it writes nothing until it has had that message, or has given it up.
+
+// maxPushed bounds the messages that it waits for in that way.
+const maxPushed = 256
+
+// Pushed returns them.
+func (c *Composer) Pushed() []wire.ID {
+	return slices.DeleteFunc(slices.Clone(c.Settings.Pushed), c.followsAnyway)
+}
+
+// WithPushed returns them with one more. Room is false if that is too many.
+func (c *Composer) WithPushed(id wire.ID) (pushed []wire.ID, room bool) {
+	if pushed = c.Pushed(); !slices.Contains(pushed, id) && !c.followsAnyway(id) {
+		pushed = append(pushed, id)
+	}
+	return pushed, len(pushed) <= maxPushed
+}
+
+func (c *Composer) followsAnyway(id wire.ID) bool {
+	return c.Store.Logged(id) || c.Store.Lookup(id) == store.Forgotten || c.Store.GivenUp(id) || c.Store.MayHaveTrimmed(id)
+}
