@@ -266,3 +266,45 @@ func TestMemberThatJoinedFromNowGetsWhatAnEarlierCopyWrote(t *testing.T) {
 	s.heal()
 	bob.hears(2*time.Minute, append(first, reply)...)
 }
+
+func TestFromNowMeansFromTheJoinAndNotTheFirstContact(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]func(s *story, alice *person){
+		"a member of long standing": func(*story, *person) {},
+		"a later newcomer": func(s *story, alice *person) {
+			s.joinFromNow()
+			s.reaches = func(from, to int) bool { return from+to != 2 || from == to } // Bob never meets Alice
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, setting{})
+			alice, cy := s.pair()
+			old := alice.say("old news")
+			for range 3 {
+				s.wait(2 * time.Second)
+				alice.say("old news")
+			}
+			s.wait(5 * time.Second)
+			bob := s.newcomer()
+			bob.invite.FromNow = true
+			s.cut(bob)
+			bob.restart()
+			s.wait(time.Second)
+			bob.losePower()
+			bob.restart()
+			var later []wire.ID
+			for range 20 {
+				later = append(later, alice.say("after the join"))
+				s.wait(time.Second)
+			}
+			cy.kill()
+			source(s, alice)
+			s.heal(bob)
+			s.within(time.Minute, "his log has begun", func() bool { return bob.channel.Settings().Start != nil })
+			s.reaches = nil
+			bob.hears(2*time.Minute, later...)
+			s.expect(len(s.people) > 3 || !bob.has(old), "he has skipped the history, unless his source could not date it")
+		})
+	}
+}

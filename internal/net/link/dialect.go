@@ -4,8 +4,15 @@ package link
 // split every channel. docs/protocol.md says how to add to the protocol without that.
 const FirstVersion, Version = 5, 5
 
-// Features has a bit for each part of the protocol that a node may lack, whatever its version. None is defined yet.
+// Features has a bit for each part of the protocol that a node may lack, whatever its version.
 type Features uint32
+
+const (
+	// DatedCuts is for a node that can give a newcomer the cut of what it had when that joined.
+	DatedCuts Features = 1 << 0
+	// Known holds all the features of this build.
+	Known = DatedCuts
+)
 
 // Dialect is what a node can speak, or what both ends of a link can.
 type Dialect struct {

@@ -63,7 +63,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.neighboursChanged()
 }
 
-func (l *listener) Features() link.Features { return l.node.addition().Features() }
+func (l *listener) Features() link.Features { return link.Known | l.node.addition().Features() }
 
 func (l *listener) OtherVersion(_ mono.Time, other mesh.OtherVersion) {
 	err := fmt.Errorf("the member at %v speaks version %d of the protocol, and this node version %d", other.Addr, other.Version, link.Version)

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
@@ -15,6 +16,8 @@ type Download struct {
 	out  pace.Sender
 	from *mesh.Peer
 	kind frame.CutKind
+	// asOf, unless nil, returns how long ago the cut is to end.
+	asOf func() time.Duration
 
 	edition uint64
 	pages   [][]byte // nil where lacking
@@ -59,10 +62,14 @@ func (d *Download) Deadline() mono.Time {
 // Tick asks for the pages that are due. A repeated request replaces its answer in the neighbour's queue, so
 // it adds no load there.
 func (d *Download) Tick(now mono.Time) {
+	edition := d.edition
+	if edition == 0 && d.asOf != nil {
+		edition = frame.EditionAsOf(d.asOf() + d.from.RTT()) // the neighbour counts back from when the request arrives
+	}
 	for page := range d.lacking {
 		if d.dueAt[page] <= now {
 			d.dueAt[page] = now.Add(2 * d.from.Timeout())
-			d.out.Send(now, d.from, terms(frame.KindAskCut, pace.Control, page), frame.AskCut{Kind: d.kind, Edition: d.edition, Page: page}.Append(nil))
+			d.out.Send(now, d.from, terms(frame.KindAskCut, pace.Control, page), frame.AskCut{Kind: d.kind, Edition: edition, Page: page}.Append(nil))
 		}
 	}
 }

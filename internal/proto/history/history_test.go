@@ -53,9 +53,13 @@ func (a *actor) Wall() time.Time                { return time.Time{} }
 func (a *actor) Joining() bool                  { return a.joining }
 func (a *actor) ChoosingStart() bool            { return a.fromNow && len(a.Waivers) == 0 }
 func (a *actor) Tops() ([]uint64, bool)         { return a.tops, false }
-func (a *actor) Behind() bool                   { return false }
-func (a *actor) End() store.Position            { return store.Position{} }
-func (a *actor) Forgotten() uint64              { return 0 }
+func (a *actor) SinceJoining() time.Duration    { return 0 }
+func (a *actor) EndAsOf(_ time.Duration, end store.Position) (store.Position, bool, error) {
+	return end, true, nil
+}
+func (a *actor) Behind() bool        { return false }
+func (a *actor) End() store.Position { return store.Position{} }
+func (a *actor) Forgotten() uint64   { return 0 }
 func (a *actor) Lacks(id wire.ID) bool {
 	return !slices.Contains(a.holds, id) && !slices.Contains(a.givenUp(), id)
 }

@@ -82,7 +82,7 @@ type Shelf struct{ editions []edition }
 func (s *Shelf) find(now mono.Time, ask frame.AskCut, upTo uint64) *edition {
 	for i := range slices.Backward(s.editions) {
 		e := &s.editions[i]
-		fits := e.upTo == upTo || e.kind == frame.CutAtMeeting && e.upTo < upTo && now.Sub(e.builtAt) < patience/2
+		fits := e.upTo == upTo || e.kind == frame.CutAtMeeting && 0 < e.upTo && e.upTo < upTo && now.Sub(e.builtAt) < patience/2
 		if e.kind == ask.Kind && (e.name == ask.Edition || ask.Edition == 0 && fits) {
 			return e
 		}

@@ -7,11 +7,12 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/store"
 )
 
-// A member that joins from now borrows one neighbour's cut of what that had when they met. A message's height
+// A member that joins from now borrows one neighbour's cut of what that had at the time of the join. A message's height
 // says how far its author had come, not when it was written. So only its author's height in the cut can tell
 // history from what is written later by one who is behind.
 
@@ -24,6 +25,8 @@ const (
 	startRetry = time.Second
 	// busyMeeting is how long a member that is itself behind leaves a newcomer to find a better source.
 	busyMeeting = 6 * time.Second
+	// PromptMeeting is how soon after the join a meeting stands in for it, with a neighbour that cannot look back.
+	PromptMeeting = 2 * time.Second
 	// RecentIDs is how many of the last IDs travel with a cut: about two seconds of the busiest channel.
 	RecentIDs = 512
 	// MaxSideHeads is how many heads of the skipped history travel with it. They must leave room in an answer's page.
@@ -59,7 +62,23 @@ func (h *History) ChooseStart(now mono.Time) {
 	default:
 		// Of two, the higher is believed: the other is more likely a newcomer than this one a liar.
 		h.ceiling = min(tops[len(tops)/2], wire.MaxHeight/4)
-		h.download = NewDownload(now, h.out, peers[h.failures%len(peers)], frame.CutAtMeeting)
+		h.fetchStart(now, peers)
+	}
+}
+
+// fetchStart asks a neighbour for its cut. If none can say what it had at the join, the member skips nothing.
+func (h *History) fetchStart(now mono.Time, peers []*mesh.Peer) {
+	undated := func(p *mesh.Peer) bool { return !p.Dialect().Has(link.DatedCuts) }
+	if h.member.SinceJoining() > PromptMeeting {
+		peers = slices.DeleteFunc(slices.Clone(peers), undated)
+	}
+	if len(peers) == 0 {
+		h.startFrom(now, &Past{})
+		return
+	}
+	source := peers[h.failures%len(peers)]
+	if h.download = NewDownload(now, h.out, source, frame.CutAtMeeting); !undated(source) {
+		h.download.asOf = h.member.SinceJoining
 	}
 }
 
@@ -91,21 +110,33 @@ func (h *History) startFrom(now mono.Time, past *Past) {
 	h.chosenAt, h.startAt = now, now.Add(startRetry)
 }
 
-// serveCut answers a request for a page. A newcomer is owed all that came after it linked, so its cut ends there.
+// serveCut answers a request for a page. A newcomer is owed all that came after it joined or linked, so its cut ends there.
 func (h *History) serveCut(now mono.Time, to *mesh.Peer, ask frame.AskCut) {
 	met, upTo := h.neighbours.At(to), h.member.Forgotten()
+	end, known := met.end, true
+	var err error
 	if ask.Kind == frame.CutAtMeeting {
 		if h.member.Behind() && now.Sub(met.metAt) < busyMeeting {
 			return
 		}
-		upTo = met.end.Index
-	}
-	if h.shelf.Lacks(now, ask, upTo) {
-		past, err := h.member.Past(ask.Kind, met.end)
-		if err != nil {
-			return // the asker turns to another neighbour
+		if ago, dated := ask.AsOf(); dated {
+			ask.Edition = 0
+			end, known, err = h.member.EndAsOf(ago, end)
 		}
-		h.shelf.Stock(now, ask.Kind, upTo, past)
+		if upTo = end.Index + 1; !known {
+			upTo = 0
+		}
 	}
-	h.shelf.Serve(now, h.out, to, ask, upTo)
+	if err == nil && h.shelf.Lacks(now, ask, upTo) {
+		var past Past
+		if known {
+			past, err = h.member.Past(ask.Kind, end)
+		}
+		if err == nil {
+			h.shelf.Stock(now, ask.Kind, upTo, past)
+		}
+	}
+	if err == nil { // otherwise the asker turns to another neighbour
+		h.shelf.Serve(now, h.out, to, ask, upTo)
+	}
 }

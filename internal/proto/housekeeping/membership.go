@@ -17,6 +17,7 @@ const joinsPerCommit = 16
 // Join returns the task that makes the files of a channel that is not open, and gives them to done.
 func (f *Folder) Join(settings folder.Settings, done func(folder.Files, error)) *commits.Task {
 	settings.Membership = folder.NewMembership(rand.New(f.config.Rand))
+	f.dateJoin(&settings)
 	id := settings.Secret.Channel()
 	aside, options := f.findAside(id) >= 0, f.storeOptions()
 	var files folder.Files
@@ -28,12 +29,20 @@ func (f *Folder) Join(settings folder.Settings, done func(folder.Files, error)) 
 	}
 	return &commits.Task{Run: run, Finish: func(err error) {
 		if err == nil {
-			f.clearAside(id)
+			if f.clearAside(id); !aside { // the call returns only now
+				f.dateJoin(&files.Settings)
+			}
 		} else if errors.Is(err, folder.ErrHalfJoined) { // a retry must find the settings that the next start would
 			f.aside = append(f.aside, Aside{id, settings.Name, err})
 		}
 		done(files, err)
 	}}
+}
+
+func (f *Folder) dateJoin(settings *folder.Settings) {
+	if settings.FromNow {
+		settings.JoinedAt = f.config.Store.Wall().UnixMilli()
+	}
 }
 
 // JoinAmongMany enqueues a Join of a channel that is not being joined. Such joins that wait for a commit share one.
