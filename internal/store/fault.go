@@ -27,8 +27,9 @@ func (s *Store) Fault() error {
 }
 
 // CheckSettled returns an error while the store is Unsettled. A call that finds its work done must not succeed then.
+// A full disk does not count, since the start's syncs have succeeded there.
 func (s *Store) CheckSettled() error {
-	if !s.unsettled {
+	if !s.unsettled || errors.Is(s.fault, disk.ErrFull) {
 		return nil
 	}
 	return fmt.Errorf("what this start has found is not known to be on the disk: %w", cmp.Or(s.fault, ErrDamaged))

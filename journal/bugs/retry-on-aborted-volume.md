@@ -7,5 +7,6 @@
   - A known key, and every wait for a commit that writes no settings, fails while the store is unsettled.
   - A store is also unsettled while the journal has not been replayed into its files. That covers a volume whose later syncs succeed and do nothing, which the tester had not tried.
   - `CreateOnce` and `SetDiskBudget` write again unless the start synced the folder. The budget is also written again after a failed change, since the disk may have either value.
+  - A full disk takes no replay either. My first version refused retries there too, and drawn seed 23 objected, rightly. The start now syncs the journal itself in that case, which it had never done.
 - **Tests.** Seen to fail before: `TestRetryOfASendWhoseSyncFailedIsSavedOnlyByASync`, in both forms, and `TestRetriedCallOnAnAbortedVolumeFails`.
-- **Cost,** by the code. On such a volume the retry of an old message fails too, although it is safe. A member that was killed, and whose disk then takes no replay, gives no receipts until it does.
+- **Cost,** by the code. On such a volume the retry of an old message fails too, although it is safe. A member that was killed, and whose volume is then read-only, so that it takes no replay, gives no receipts until it does.

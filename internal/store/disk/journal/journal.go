@@ -66,6 +66,8 @@ type Journal struct {
 	unreported map[string]error
 	// failure is why the journal could not be emptied, until it has been.
 	failure error
+	// unproven is true if the start could sync neither the entries that it found nor their files.
+	unproven bool
 }
 
 func (j *Journal) current() *zone { return j.zones[j.generation%2] }
