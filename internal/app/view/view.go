@@ -66,11 +66,12 @@ type Leaving struct {
 	Outbox   int             `json:"outbox"`
 	Members  int             `json:"members"`
 	Replaced int             `json:"replaced"`
+	AlsoOwed int             `json:"also_owed"`
 }
 
 // Summary says in a few words what the departure waits for.
 func (l Leaving) Summary() string {
-	text := fmt.Sprintf("%d still to be confirmed, %d members may be owed the log", l.Outbox, l.Members)
+	text := fmt.Sprintf("%d still to be confirmed, %d members may be owed the log", l.Outbox+l.AlsoOwed, l.Members)
 	if l.Replaced > 0 {
 		text += fmt.Sprintf(", of whom %d were replaced by another folder and may never return", l.Replaced)
 	}
@@ -122,6 +123,7 @@ type Channel struct {
 	Behind        int         `json:"behind"`
 	Missing       []string    `json:"missing"`
 	Outbox        int         `json:"outbox"`
+	Owed          int         `json:"owed"`
 	Stranded      int         `json:"stranded"`
 	OutboxLost    uint64      `json:"outbox_lost"`
 	Parked        int         `json:"parked"`
@@ -187,7 +189,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		ID: c.ID().String(), Name: s.Name, Start: s.Start.String(), End: s.End.String(),
 		Messages: max(s.End.Index, s.Start.Index) - s.Start.Index, Trimmed: s.Start.Index,
 		Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
-		Outbox: s.Outbox, Stranded: s.Stranded, Recovering: s.Recovering, OutboxLost: s.Counters.OutboxLost,
+		Outbox: s.Outbox, Owed: s.Owed, Stranded: s.Stranded, Recovering: s.Recovering, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: s.RetainBytes, RetainSeconds: int64(s.RetainAge / time.Second),
 		Unverified: list(s.Unverified, skein.ID.String), Overtaken: list(s.Overtaken, skein.ID.String), GiveUpAfterSeconds: int64(s.GiveUpAfter / time.Second),

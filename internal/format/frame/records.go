@@ -27,7 +27,7 @@ const (
 
 // Tally sums up the records that stand at its sender.
 //
-//	serial | echo | admits*2 + asks | a digest[8] for each tier | joins | count, IDs
+//	serial | echo | admits*2 + asks | a digest[8] for each tier | joins | count, IDs | intake, unless unknown
 type Tally struct {
 	// Serial counts the sender's tallies on this link, and Echo is the last that it has had from the receiver.
 	Serial, Echo uint64
@@ -37,13 +37,30 @@ type Tally struct {
 	// Joins counts them, which mostly spares a receiver that is fetching them the work of a digest.
 	Joins uint64
 	// News names records that the sender has just got.
-	News []record.ID
+	News   []record.ID
+	Intake Intake
 }
+
+// Intake is how far a tally's sender is with records other than joins.
+type Intake uint8
+
+const (
+	// IntakeUnknown leaves it to the digests. Some nodes say no more.
+	IntakeUnknown Intake = iota
+	// IntakeStoring says that some of those which the digests cover have yet to reach its disk.
+	IntakeStoring
+	// IntakeDone says that it has on disk all that it takes of those which the echoed tally covers.
+	IntakeDone
+)
 
 // Append appends the frame.
 func (t *Tally) Append(b []byte) []byte {
 	body := append(binary.AppendUvarint(binary.AppendUvarint(nil, t.Serial), t.Echo), byte(bit(t.Admits)<<1|bit(t.Asks)))
-	return AppendSized(b, KindTally, record.AppendIDs(binary.AppendUvarint(appendDigests(body, t.Digests[:]), t.Joins), t.News))
+	body = record.AppendIDs(binary.AppendUvarint(appendDigests(body, t.Digests[:]), t.Joins), t.News)
+	if t.Intake != IntakeUnknown {
+		body = append(body, byte(t.Intake))
+	}
+	return AppendSized(b, KindTally, body)
 }
 
 func appendDigests(b []byte, digests []uint64) []byte {
@@ -62,6 +79,9 @@ func ReadTally(r *wire.Reader) Tally {
 		t.Digests[i] = r.Uint64()
 	}
 	t.Joins, t.News = r.Uvarint(), record.ReadIDs(r, MaxRecordIDs)
+	if r.Len() > 0 {
+		t.Intake = Intake(r.Byte())
+	}
 	return t
 }
 

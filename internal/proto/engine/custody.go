@@ -123,7 +123,7 @@ func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 	now := c.now()
 	switch kind {
 	case frame.KindQuery:
-		if f := frame.ReadQuery(r); r.Err() == nil {
+		if f := frame.ReadQuery(r); r.Err() == nil && !c.owned.WithholdsReceipts(from) {
 			// A gap that turns up is fetched, and so is a message that only a look can show to be delivered.
 			f.Passed = f.Passed && !c.store.GivenUp(f.ID) && c.store.Lookup(f.ID) != store.Unsure
 			// An old pin must not bring skipped history. If it is still a head, it is fetched as one.
@@ -132,7 +132,7 @@ func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 			}
 		}
 	case frame.KindReceipt:
-		if f := frame.ReadReceipt(r); r.Err() == nil {
+		if f := frame.ReadReceipt(r); r.Err() == nil && (f.Leaving || !c.owned.DoubtsReceipts(from)) {
 			c.outbox.Receipt(now, from, f)
 			c.returned.Receipt(now, from, f)
 		}

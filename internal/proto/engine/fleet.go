@@ -42,32 +42,17 @@ func (c *Channel) ExpectsFleet(now mono.Time) time.Duration {
 	return 0
 }
 
-// loadFleet takes the list in the settings. A node's channels mostly have the same, which is then checked once.
-func (c *Channel) loadFleet() {
-	if len(c.settings.Fleet.List) == 0 {
-		return
-	}
-	if list, err := fleet.ParseList(c.settings.Fleet.List); err == nil { // without it, the member learns it again from a neighbour
-		c.settings.Fleet.List = list.Raw
-		c.useFleet(list)
-	}
+func (c *Channel) loadFleet() { c.guest.LoadList() }
+
+func (s *services) DropFleet() {
+	s.visitor.Sleep(s.Now())
+	s.visitor, s.herald = nil, visit.Herald{}
+	(*Channel)(s).stay()
+	s.StatusChanged()
 }
 
-// learnFleet takes a list, if it is better than the one that the channel has.
-func (c *Channel) learnFleet(list *fleet.List) {
-	own := visit.EditionOf(c.Fleet())
-	if c.left || c.node.keeper != nil || !visit.EditionOf(list).Beats(own) {
-		return
-	}
-	if list.Fleet != own.Fleet {
-		c.guest.FleetReplaced()
-	}
-	c.amend(func(s *Settings) { s.Fleet.List = list.Raw })
-	c.useFleet(list)
-	c.emit(Event{Kind: StatusChanged})
-}
-
-func (c *Channel) useFleet(list *fleet.List) {
+func (s *services) UseFleet(list *fleet.List) {
+	c := (*Channel)(s)
 	if c.visitor == nil {
 		c.visitor = visit.New((*services)(c).Calls(), (*visited)(c), list)
 	}
@@ -78,6 +63,7 @@ func (c *Channel) useFleet(list *fleet.List) {
 	c.owned.FleetChanged()
 	c.meetKeepers()
 	c.ShowFleet()
+	s.StatusChanged()
 }
 
 // tellFleet has the neighbours told that may lack the list.
@@ -94,14 +80,12 @@ func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
 	}
 	r, own := wire.NewReader(body), visit.EditionOf(c.Fleet())
 	f := frame.ReadFleet(&r)
-	if r.Err() != nil || f.Number > 0 && !c.MayServe(f.Key) {
+	if r.Err() != nil {
 		return
 	}
 	c.roll.HeardFleet(c.now(), from.Peer, f.Key)
 	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)
-	if c.node.keeper == nil && len(f.Keepers) > 0 && (visit.Edition{Fleet: f.Key, Number: f.Number}).Beats(own) {
-		c.guest.FetchList(f)
-	}
+	c.guest.Hear(f)
 }
 
 // ShowFleet tells the channel's roll and its neighbours of its list.

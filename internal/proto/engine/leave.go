@@ -52,7 +52,17 @@ func (c *Channel) AfterDeparture(done func(error)) (soon bool) {
 }
 
 // Owes reports whether the member has something that must reach a member that is staying, or the keepers, before it is deleted.
-func (c *Channel) Owes() bool { return !c.left && (!c.roll.Released() || c.guest.Subscribed()) }
+func (c *Channel) Owes() bool {
+	return !c.left && (!c.roll.Released() || c.guest.Subscribed() || c.guest.MayHoldLastRecords(c.roll.IsCrowd() || len(c.roll.Staying()) > 0))
+}
+
+// OwedBesideOutbox is [guest.Guest.Owed].
+func (c *Channel) OwedBesideOutbox() int { return c.guest.Owed() }
+
+// ReachesOthers reports whether the member has a neighbour, or keepers that may yet answer.
+func (c *Channel) ReachesOthers() bool {
+	return len(c.peers()) > 0 || c.Visits() && !c.visitor.LooksInVain()
+}
 
 // Unserved counts the known members that a leaver may be keeping its copy for, and those of them that a restore or another
 // folder at their address has replaced.

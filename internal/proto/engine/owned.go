@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/ed25519"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -80,11 +81,7 @@ func (c *Channel) Judge(h policy.Header) Verdict { return c.owned.Judge(h) }
 // are stored and count. Done is never called if the node closes first.
 func (c *Channel) Moderate(now mono.Time, owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) {
 	c.node.now = now
-	if err := c.owned.Moderate(owner, draft, forApp(done)); err != nil {
-		done(err)
-		return
-	}
-	c.touch()
+	c.guest.Moderate(owner, draft, forApp(done))
 	c.node.settle()
 }
 
@@ -115,9 +112,12 @@ func (s *services) ReceiveFleet(from elect.Route, body []byte) {
 	(*Channel)(s).receiveFleet(from, frame.KindFleet, body)
 }
 
-func (s *services) Fleet() *fleet.List { return (*Channel)(s).Fleet() }
+func (s *services) Fleet() *fleet.List { return cmp.Or((*Channel)(s).Fleet(), s.guest.List()) }
 
-func (s *services) Rejudged() { (*Channel)(s).emit(Event{Kind: Rejudged}) }
+func (s *services) Rejudged() {
+	s.guest.ReviewList()
+	(*Channel)(s).emit(Event{Kind: Rejudged})
+}
 
 // rejudging reports whether records have come whose effect the app cannot read yet.
 func (c *Channel) rejudging() bool { return c.owned.Changing() }

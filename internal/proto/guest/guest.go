@@ -1,24 +1,21 @@
 // Package guest is what a member has to settle with its channel's keepers, besides the visits that bring it messages:
-// getting the fleet's list, having the channel kept, its subscription (subscription.go), and how far its own messages are
-// kept (kept.go). Package visit makes the calls.
+// which fleet's list it goes by (choice.go), having the channel kept (attach.go), its subscription (subscription.go), how far its own
+// messages are kept (kept.go), and the records that it owes them or its neighbours (owed.go). Package visit makes the calls.
 package guest
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/owned"
-	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
@@ -41,12 +38,16 @@ type Member interface {
 	// Awake reports whether the channel may use the network.
 	Awake() bool
 	Peers() []*mesh.Peer
+	// Stays reports whether a neighbour is not known to be leaving.
+	Stays(p *mesh.Peer) bool
 	// Calls returns what calls to keepers are made with.
 	Calls() visit.Config
-	// Visitor and Fleet return nil until the channel has a list. LearnFleet takes one, if it is better.
+	// Visitor returns nil but between UseFleet and DropFleet.
 	Visitor() *visit.Visitor
-	Fleet() *fleet.List
-	LearnFleet(*fleet.List)
+	UseFleet(*fleet.List)
+	DropFleet()
+	// StatusChanged tells the app.
+	StatusChanged()
 	// AfterCommit calls done, which is the app's, once the settings are on disk.
 	AfterCommit(done func(error))
 	// Bundle returns one that may be given to keepers, or nil.
@@ -68,11 +69,15 @@ type Guest struct {
 	config  Config
 	member  Member
 	closed  bool
+	list    *fleet.List
 	errands []*errand
 	// listing holds the calls for the list that a neighbour has named.
 	listing      []*session.Call
 	subscription subscription
 	kept         kept
+	// pressing is what the records' exchange was last told. At settlesAt, unless that is 0, one holder of the owed records is enough.
+	pressing  bool
+	settlesAt mono.Time
 }
 
 // errand hands a ticket or a subscription to the keepers.
@@ -84,25 +89,6 @@ type errand struct {
 // New returns a guest that has made no call yet.
 func New(config Config, member Member) *Guest {
 	return &Guest{config: config, member: member, kept: kept{storedAt: mono.LongAgo}}
-}
-
-// Attach hands a fleet the channel's ticket, which names those introducers. Unless it fails, it calls done once two keepers
-// have that and it is on disk, or with ErrOtherFleet or a fleet.Refusal. It tries until then, or until stop is called.
-func (g *Guest) Attach(pass fleet.Pass, introducers []string, done func(error)) (stop func(), err error) {
-	switch own := g.member.Fleet(); {
-	case !g.config.Guard.MayServe(pass.List.Fleet):
-		return nil, fmt.Errorf("%w: the fleet's key has no role in the channel", policy.ErrForbidden)
-	case own != nil && own.Fleet != pass.List.Fleet:
-		return nil, ErrOtherFleet
-	case own != nil && own.Supersedes(pass.List):
-		pass.List = own
-	}
-	ticket := fleet.Ticket{Secret: g.config.Settings.Secret.Link(), Token: pass.Token, Introducers: introducers}
-	var papers visit.Papers
-	if g.config.Guard != nil {
-		ticket.Owner, papers = g.config.Settings.Owned.Owner, g.config.Guard.Papers()
-	}
-	return g.start(visit.Attach(g.member.Now(), g.member.Calls(), pass.List, ticket, papers), done), nil
 }
 
 // Busy reports whether a ticket or a subscription is on its way.
@@ -122,33 +108,22 @@ func (g *Guest) stop(e *errand) {
 
 // Deadline returns when one of the three ticks is next due.
 func (g *Guest) Deadline() mono.Time {
-	due := min(g.subscriptionDeadline(), g.storeKeptAt())
+	due := min(g.subscriptionDeadline(), g.storeKeptAt(), g.owedDeadline())
 	for _, e := range g.errands {
 		due = min(due, e.Deadline())
 	}
 	return due
 }
 
-// TickErrands goes on with the tickets and subscriptions that are on their way.
+// TickErrands goes on with the tickets, subscriptions and records that are on their way.
 func (g *Guest) TickErrands() {
 	for _, e := range slices.Clone(g.errands) {
 		if list, err := e.Tick(g.member.Now()); list != nil || err != nil {
-			g.finish(e, list, err)
+			g.stop(e)
+			e.done(err)
 		}
 	}
-}
-
-func (g *Guest) finish(e *errand, list *fleet.List, err error) {
-	if g.stop(e); list != nil {
-		if g.member.LearnFleet(list); g.member.Fleet().Fleet != list.Fleet {
-			err = ErrOtherFleet
-		}
-	}
-	if err != nil {
-		e.done(err)
-	} else if g.member.AfterCommit(e.done); g.member.Visitor() != nil {
-		g.member.Visitor().Retry(g.member.Now()) // the token may be a roomier one
-	}
+	g.tickOwed()
 }
 
 // FleetReplaced forgets what the last fleet has kept, and has the next one given the subscription.
@@ -157,32 +132,6 @@ func (g *Guest) FleetReplaced() {
 	if stored.Kept, g.kept.answered = (folder.Kept{}), nil; stored.Subscription != nil {
 		g.setSubscription(push.Target(*stored.Subscription))
 	}
-}
-
-// FetchList gets the list that a neighbour has named from its keepers, unless such calls are under way.
-func (g *Guest) FetchList(named frame.Fleet) {
-	sessions := g.member.Calls().Sessions
-	if slices.ContainsFunc(g.listing, func(call *session.Call) bool { return !sessions.Failing(call.To) }) {
-		return
-	}
-	g.stopListing()
-	for _, k := range named.Keepers {
-		g.listing = append(g.listing, visit.FetchList(g.member.Now(), sessions, k, func(_ mono.Time, list *fleet.List) {
-			if g.stopListing(); list != nil && list.Fleet == named.Key {
-				g.member.LearnFleet(list)
-			}
-		}))
-	}
-}
-
-// FetchesList reports whether they are.
-func (g *Guest) FetchesList() bool { return len(g.listing) > 0 }
-
-func (g *Guest) stopListing() {
-	for _, call := range g.listing {
-		g.member.Calls().Sessions.Cancel(call)
-	}
-	g.listing = nil
 }
 
 // Close ends all the channel's calls, and those of its visitor.

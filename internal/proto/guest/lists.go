@@ -37,7 +37,7 @@ func (l *Lists) all() (lists []*fleet.List) {
 		}
 	}
 	for g := range l.Node.Guests {
-		add(g.member.Fleet())
+		add(g.list)
 		for _, e := range g.errands {
 			add(e.List())
 		}
@@ -84,8 +84,8 @@ func (l *Lists) Fetch(now mono.Time, at fleet.Keeper) {
 			return
 		}
 		for g := range l.Node.Guests {
-			if visit.EditionOf(g.member.Fleet()).Fleet == list.Fleet {
-				g.member.LearnFleet(list)
+			if visit.EditionOf(g.list).Fleet == list.Fleet {
+				g.learn(list)
 			}
 			for _, e := range g.errands {
 				e.Follow(now, list)

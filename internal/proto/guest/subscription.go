@@ -96,10 +96,19 @@ func (g *Guest) offerSubscription() {
 	if g.subscription.offered != nil {
 		s.Serial = max(s.Serial, g.subscription.offered.Serial+1)
 	}
-	g.subscription.offered, g.subscription.withdraw = s, g.start(visit.Subscribe(g.member.Now(), g.member.Calls(), g.member.Fleet(), s), func(err error) {
+	end := func(err error) {
 		if g.subscription.offered == s && g.subscription.withdraw != nil {
 			g.endSubscribing(err)
 		}
+	}
+	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, s)
+	g.subscription.offered, g.subscription.withdraw = s, g.start(e, func(err error) {
+		if err != nil {
+			end(err)
+			return
+		}
+		g.learn(e.List())
+		g.member.AfterCommit(end)
 	})
 }
 
@@ -111,6 +120,10 @@ func (g *Guest) endSubscribing(err error) {
 			}
 		})
 	}
+	g.endCalls(err)
+}
+
+func (g *Guest) endCalls(err error) {
 	for _, done := range g.subscription.callers {
 		(*done)(err)
 	}

@@ -1,5 +1,6 @@
 // Package owned applies an owned channel's records to one member: to its links (links.go), to the bundles that it
-// delivers and carries (bundles.go), and to what its app reads (reading.go). It has the records stored (writing.go).
+// delivers and carries (bundles.go), to its choice of keepers (fleet.go), and to what its app reads (reading.go).
+// It has the records stored (writing.go).
 //
 // Package policy says what records mean, minutes keeps them, and papers exchanges them.
 package owned
@@ -89,7 +90,9 @@ type Guard struct {
 func Open(config Config, member Member, state *policy.State, stored folder.Records) *Guard {
 	g := &Guard{config: config, member: member, shunned: map[netip.AddrPort]bool{}, stale: true}
 	g.book = minutes.Open(config.Channel, config.Codec, state, config.Settings.Owned.Records(config.Channel), stored)
-	g.exchange = papers.New(papers.Config{Channel: config.Channel, Self: g.self(), State: g.book.State, Rand: config.Rand, Out: config.Out, Member: g})
+	g.exchange = papers.New(papers.Config{
+		Channel: config.Channel, Self: g.self(), OwnerKey: config.Settings.Owned.Owner, State: g.book.State, Rand: config.Rand, Out: config.Out, Member: g,
+	})
 	config.Graph.Gate = g
 	return g
 }
@@ -192,8 +195,8 @@ func (g *Guard) UpToDate() bool {
 	return g == nil || g.exchange.Synced(record.OfJoins) && !g.Changing()
 }
 
-// Changing reports whether records have come whose effect the app cannot read yet.
-func (g *Guard) Changing() bool { return g != nil && (g.book.Changing() || g.purging()) }
+// Changing reports whether records have come whose effect the app cannot read or use yet.
+func (g *Guard) Changing() bool { return g != nil && (g.book.Storing() || g.purging()) }
 
 // Status reports whether the member has all the records that its neighbours have, and whether it has refused any for want of room.
 func (g *Guard) Status() (synced, full bool) {

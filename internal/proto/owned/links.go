@@ -1,7 +1,10 @@
 package owned
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/elect"
@@ -21,8 +24,21 @@ type Links interface {
 	ReceiveFleet(from elect.Route, body []byte)
 }
 
-// MayServe reports whether a key may be sent the channel's messages.
-func (g *Guard) MayServe(key wire.Key) bool { return g == nil || g.book.Admits(g.Principal(key)) }
+// MayServe reports whether a key may be sent the channel's messages. A keeper whose fleet is banned serves nobody, so that
+// its visitors turn to the other members.
+func (g *Guard) MayServe(key wire.Key) bool {
+	return g == nil || g.book.Admits(g.Principal(key)) && (g.config.Settings.Ticket == nil || !g.book.Bars(g.Principal(g.self())))
+}
+
+// WithholdsReceipts reports whether a neighbour may have yet to hear of a record that makes its messages void. It asks again.
+func (g *Guard) WithholdsReceipts(p *mesh.Peer) bool {
+	return g != nil && !g.exchange.Told(p) && slices.ContainsFunc(g.book.Papers(p.Key), func(r *record.Record) bool { return r.Kind == record.Lower })
+}
+
+// DoubtsReceipts reports whether a neighbour may have records by which this member's messages are void, and the app would not be told so.
+func (g *Guard) DoubtsReceipts(p *mesh.Peer) bool {
+	return g != nil && (!g.exchange.Heard(p) || g.book.Changing() && g.Fault() == nil)
+}
 
 // AwaitsPass reports whether a key that may not be served is only unknown so far.
 func (g *Guard) AwaitsPass(key wire.Key) bool { return g != nil && !g.book.Knows(key) }

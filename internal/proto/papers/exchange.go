@@ -22,6 +22,8 @@ import (
 type Member interface {
 	// Take adds a record to the state if it is good, and reports whether it has. A void one is taken only if needed.
 	Take(r *record.Record, needed bool) bool
+	// Changing reports whether records that it has taken, other than joins, have yet to reach the disk.
+	Changing() bool
 	// Principal returns the key whose role counts for a node: its own, or for a keeper its fleet's.
 	Principal(node wire.Key) wire.Key
 	// Admit opens a link to the rest of the protocol, with the packets that have waited for that. Expel undoes it.
@@ -35,12 +37,12 @@ type Member interface {
 
 // Config is what an Exchange works with.
 type Config struct {
-	Channel wire.ChannelID
-	Self    wire.Key
-	State   *policy.State
-	Rand    *rand.Rand
-	Out     pace.Sender
-	Member  Member
+	Channel        wire.ChannelID
+	Self, OwnerKey wire.Key
+	State          *policy.State
+	Rand           *rand.Rand
+	Out            pace.Sender
+	Member         Member
 }
 
 // Exchange is one member's part in that.
@@ -63,6 +65,7 @@ type Exchange struct {
 	digests [record.Tiers]uint64
 	// joinsAt is when the joins may next be compared.
 	joinsAt, due mono.Time
+	pressing     bool
 }
 
 // New returns an exchange with no links.
@@ -88,7 +91,7 @@ func (e *Exchange) Review(now mono.Time) {
 // Up takes a new link.
 func (e *Exchange) Up(now mono.Time, p *mesh.Peer) {
 	e.peers = append(e.peers, p)
-	*e.links.At(p) = link{tellAt: mono.Never}
+	*e.links.At(p) = link{tellAt: mono.Never, changed: 1}
 	e.tell(p, now)
 	if e.review(now, p); !e.State.Knows(e.Member.Principal(p.Key)) {
 		e.list(e.begin(now, p, forGreeting), frame.Scope{Kind: frame.ScopePapers, About: p.Key})

@@ -45,10 +45,12 @@ type member struct {
 	out       pacetest.Sender
 	links     map[int]*mesh.Peer
 	shunned   int
+	storing   bool
 	unfounded []policy.Seat
 }
 
 func (m *member) Principal(key wire.Key) wire.Key { return key }
+func (m *member) Changing() bool                  { return m.storing }
 func (m *member) Admit(*mesh.Peer, [][]byte)      {}
 func (m *member) Expel(*mesh.Peer)                {}
 func (m *member) Shun(*mesh.Peer)                 { m.shunned++ }

@@ -39,6 +39,9 @@ type link struct {
 	tellAt                      mono.Time
 	tries                       int
 	news                        []record.ID
+	// changed is the serial of the first tally with the present digests of all but the joins. Pressed counts those since that only asked.
+	changed uint64
+	pressed int
 
 	// theirs is the neighbour's last tally, and compared holds its digests as of the last pull of each tier that ended well.
 	theirs    frame.Tally
@@ -104,7 +107,9 @@ func (e *Exchange) added(now mono.Time, records []*record.Record, fanout int) {
 		}
 		for _, p := range e.peers {
 			e.announce(p, r.ID, now)
-			clear(e.links.At(p).compared[r.Tier()+1:]) // what was refused there may stand now
+			l := e.links.At(p)
+			l.changed, l.pressed = l.owed, 0
+			clear(l.compared[r.Tier()+1:]) // what was refused there may stand now
 		}
 	}
 	for _, p := range e.peers {
@@ -157,7 +162,7 @@ func (e *Exchange) tickLink(now mono.Time, p *mesh.Peer) {
 	l := e.links.At(p)
 	if e.reached(now, l.tellAt) {
 		l.serial++
-		t := frame.Tally{Serial: l.serial, Echo: l.theirs.Serial, Asks: l.echoed < l.owed, Admits: l.admitted, News: l.news}
+		t := frame.Tally{Serial: l.serial, Echo: l.theirs.Serial, Asks: l.echoed < l.owed, Admits: l.admitted, News: l.news, Intake: e.intake(l)}
 		t.Joins = uint64(len(e.State.Standing(record.OfJoins)))
 		for tier := range record.Tiers {
 			t.Digests[tier] = e.digest(tier)
@@ -168,7 +173,7 @@ func (e *Exchange) tickLink(now mono.Time, p *mesh.Peer) {
 			e.due = min(e.due, l.tellAt)
 		}
 	}
-	switch {
+	switch e.press(now, p); {
 	case l.theirs.Serial == 0:
 	case l.admitted && l.theirs.Admits:
 		e.compare(now, p)

@@ -3,6 +3,7 @@ package visit
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -34,9 +35,9 @@ func (a *attachment) read(seat int, answer *wire.Reader) progress {
 	if a.papers == nil {
 		return handedOver
 	}
-	unsaved, took, digest, question := answer.Byte() == 1, answer.Byte() == 1, answer.Uint64(), answer.Sized()
+	unsaved, more, digest, question := answer.Byte() == 1, answer.Byte() == 1, answer.Uint64(), answer.Sized()
 	// They may differ for good in what the keeper has refused, or in what only the keeper has.
-	if answer.Err() == nil && digest != a.papers.Digest() && (took || a.questions[seat] == nil) {
+	if answer.Err() == nil && digest != a.papers.Digest() && (more || a.questions[seat] == nil) {
 		a.questions[seat] = question
 		return wantsMore
 	}
@@ -50,21 +51,62 @@ func (*attachment) outcome(_ mono.Time, _ *Errand, accepted bool, refusal fleet.
 	return accepted, refusal
 }
 
+// probe asks whether a fleet has the channel, and tells it no secret.
+type probe struct{ until mono.Time }
+
+// Probe returns the errand for that. It ends with fleet.BadToken if the fleet still lacks the channel after a wait.
+func Probe(now mono.Time, config Config, list *fleet.List, wait time.Duration) *Errand {
+	return newErrand(now, config, list, probe{now.Add(wait)})
+}
+
+func (probe) request(int) (kind, []byte) { return kindLook, nil }
+
+func (probe) read(int, *wire.Reader) progress { return handedOver }
+
+func (p probe) outcome(now mono.Time, e *Errand, _ bool, refusal fleet.Refusal) (bool, fleet.Refusal) {
+	has := func(v voter) bool { return v.refusal == fleet.Opening || v.refusal == fleet.Barred }
+	switch {
+	case slices.Contains(e.accepted[:], true) || slices.ContainsFunc(e.voters[:], has):
+		return true, 0
+	case refusal != fleet.NoTicket:
+	case now >= p.until:
+		return false, fleet.BadToken
+	default:
+		e.tickBy(p.until)
+	}
+	return false, refusal
+}
+
 // admit is the keeper's side. The ticket shows that the caller has the channel's secret, and records speak for themselves.
-func admit(now mono.Time, keeper Keeper, r *wire.Reader) (fields []byte, refusal fleet.Refusal) {
+// A keeper cannot judge a caller before it has the channel, so the first ticket opens that.
+func admit(now mono.Time, keeper Keeper, from wire.Key, r *wire.Reader) (fields []byte, refusal fleet.Refusal) {
 	ticket, err := fleet.ParseTicket(r.Sized())
 	if err != nil {
 		return nil, fleet.BadToken
 	}
-	if refusal = keeper.Admit(ticket); refusal != 0 {
-		return nil, refusal
-	}
 	d, refusal := keeper.Desk(ticket.Secret.Channel())
-	if refusal != 0 || d.shelf.Papers() == nil {
+	switch {
+	case refusal == fleet.NoTicket || refusal == 0 && d.shelf.Papers() == nil:
+		return nil, keeper.Admit(ticket)
+	case refusal != 0:
+		return nil, refusal
+	case ticket.Owner != d.shelf.Papers().Owner(): // the secret does not prove the owner, so an earlier caller may have named another
+		return nil, fleet.Barred
+	}
+	papers, gift := d.shelf.Papers(), r.Bytes(r.Len())
+	question, more := takeGift(now, papers, gift)
+	d.shelf.Touch()
+	digest := papers.Digest()
+	switch {
+	case papers.CheckAttacher(from) == nil:
+		refusal = keeper.Admit(ticket)
+	case more || len(gift) == 0: // its records may yet show that it is a moderator
+		digest = 0
+	default:
+		refusal = fleet.Barred
+	}
+	if refusal != 0 {
 		return nil, refusal
 	}
-	papers := d.shelf.Papers()
-	took, _, _ := papers.TakeAnswer(now, r.Bytes(r.Len()))
-	d.shelf.Touch()
-	return appendSized(binary.BigEndian.AppendUint64([]byte{flag(d.shelf.StoresRecords()), flag(took)}, papers.Digest()), papers.Question(true)), 0
+	return appendSized(binary.BigEndian.AppendUint64([]byte{flag(d.shelf.StoresRecords()), flag(more)}, digest), question), 0
 }

@@ -37,6 +37,11 @@ func (e Edition) Beats(old Edition) bool {
 	return bytes.Compare(e.Fleet[:], old.Fleet[:]) < 0
 }
 
+// isNewsTo is also true of a fleet with a higher key, since an owned channel's records may rule the other out.
+func (e Edition) isNewsTo(old Edition) bool {
+	return e.Beats(old) || e.Number > 0 && e.Fleet != old.Fleet
+}
+
 // Herald tells each neighbour of the channel's keepers, until it has their list. The zero value costs nothing until Tell.
 type Herald struct {
 	heard mesh.Table[hearing]
@@ -71,7 +76,7 @@ func (h *Herald) Deadline() mono.Time {
 func (h *Herald) Tick(now mono.Time, out pace.Sender, peers []*mesh.Peer, list *fleet.List, channel wire.ChannelID) {
 	h.telling, h.due, h.pause = false, now.Add(h.pause), min(h.pause*3/2, rarestRetelling)
 	for _, p := range peers {
-		if theirs := h.heard.At(p); EditionOf(list).Beats(theirs.Edition) {
+		if theirs := h.heard.At(p); EditionOf(list).isNewsTo(theirs.Edition) {
 			f := frame.Fleet{Asks: true, Key: list.Fleet, Number: list.Number}
 			if keepers := list.Seats(channel); theirs.answered {
 				f.Keepers = keepers[:]
@@ -88,7 +93,7 @@ func (h *Herald) Tick(now mono.Time, out pace.Sender, peers []*mesh.Peer, list *
 func (h *Herald) Receive(now mono.Time, out pace.Sender, from *mesh.Peer, f frame.Fleet, own Edition) {
 	theirs := h.heard.At(from)
 	first := !theirs.answered
-	if *theirs = (hearing{Edition: Edition{f.Key, f.Number}, answered: true}); first && own.Beats(theirs.Edition) {
+	if *theirs = (hearing{Edition: Edition{f.Key, f.Number}, answered: true}); first && own.isNewsTo(theirs.Edition) {
 		h.Tell(now)
 	} else if f.Asks {
 		send(now, out, from, frame.Fleet{Key: own.Fleet, Number: own.Number})

@@ -20,12 +20,16 @@ const storingPause = 20 * time.Millisecond
 
 // Papers is a member's records. A papers.Exchange implements it.
 type Papers interface {
+	Owner() wire.Key
+	CheckAttacher(key wire.Key) error
 	Digest() uint64
 	Credentials() []byte
 	Question(compare bool) []byte
 	Answer(question []byte) []byte
 	TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64)
 	Sequel(answer []byte) []byte
+	// Pressing reports whether the member waits to hear that others have them.
+	Pressing() bool
 }
 
 // records holds, by seat, the digest of a keeper's records, or 0 once the two have the same.
@@ -34,6 +38,8 @@ type records [fleet.Seats]uint64
 type recording struct {
 	// announced is what watches have named.
 	announced records
+	// stored holds the digest of the member's records that each keeper is known to have on disk.
+	stored records
 	// own is the member's digest as of the last answer, or 0.
 	own      uint64
 	question *session.Call
@@ -75,13 +81,24 @@ func (v *Visitor) differing(own uint64) (seat int, digest uint64) {
 	for _, r := range v.allRecords() {
 		for i, named := range r {
 			if named == own {
-				r[i] = 0
+				r[i], v.stored[i] = 0, own
 			} else if named != 0 && !v.failing(i) && (digest == 0 || i == v.talk.seat) {
 				seat, digest = i, named
 			}
 		}
 	}
 	return seat, digest
+}
+
+// RecordsKept reports whether two keepers are known to have all the member's records, but for joins.
+func (v *Visitor) RecordsKept() bool {
+	count, own := 0, v.member.Papers().Digest()
+	for _, digest := range v.stored {
+		if digest == own {
+			count++
+		}
+	}
+	return count >= fleet.Quorum
 }
 
 func (v *Visitor) stopRecording() {
@@ -117,6 +134,9 @@ func (v *Visitor) tickRecords(now mono.Time) {
 	}
 	v.own = papers.Digest()
 	seat, named := v.differing(v.own)
+	if papers.Pressing() && len(v.rounds) == 0 && !v.RecordsKept() {
+		v.want(now)
+	}
 	switch {
 	case v.question != nil && !v.Sessions.Failing(v.question.To):
 		for i := 0; v.talk.long && i < len(v.rounds); i++ { // the mesh would only carry the same record again
@@ -188,7 +208,7 @@ func (v *Visitor) endTalk(now mono.Time, unsaved bool) {
 		v.askAt, v.talk.long, v.talk.given = now.Add(storingPause), false, false // a crash may yet take them
 		return
 	}
-	v.talk = talk{seat: t.seat}
+	v.talk, v.stored[t.seat] = talk{seat: t.seat}, v.own
 	for _, r := range v.allRecords() {
 		if r[t.seat] == t.named {
 			r[t.seat] = 0

@@ -1,0 +1,150 @@
+package guest
+
+import (
+	"errors"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// newsWait is how long a newcomer listens for news of a fleet before it attaches one that lacks the channel.
+const newsWait = 3 * time.Second
+
+// attaching is one call of Attach. In an owned channel the fleet gets its Grant only once it has accepted the ticket.
+type attaching struct {
+	*Guest
+	pass        fleet.Pass
+	introducers []string
+	// done is nil once the call has ended, and stopErrand ends its present errand.
+	done       func(error)
+	stopErrand func()
+}
+
+// Attach hands a fleet the channel's ticket, which names those introducers. It calls done once two keepers have that and it is on
+// disk, or with policy.ErrForbidden, ErrOtherFleet or a fleet.Refusal. It tries until then, or until stop is called.
+// Expectant says that the member is a newcomer that may yet hear of a fleet.
+func (g *Guest) Attach(pass fleet.Pass, introducers []string, expectant bool, done func(error)) (stop func()) {
+	a := &attaching{g, pass, introducers, done, func() {}}
+	if g.list != nil && g.list.Supersedes(pass.List) {
+		a.pass.List = g.list
+	}
+	// The keepers that an invite names may all have been replaced since, so only the fleet can tell whether they were its own.
+	strange := len(g.config.Settings.Keepers) > 0 && !g.named(pass.List.Keepers)
+	switch err := a.check(); {
+	case err != nil:
+		a.end(err)
+	case g.list == nil && strange:
+		a.probe(0, func() { a.end(ErrOtherFleet) })
+	case g.list == nil && expectant:
+		a.probe(newsWait, a.offer)
+	default:
+		a.offer()
+	}
+	return func() {
+		a.done = nil
+		a.stopErrand()
+	}
+}
+
+func (a *attaching) end(err error) {
+	if done := a.done; done != nil {
+		a.done = nil
+		done(err)
+	}
+}
+
+func (a *attaching) check() error {
+	guard, key := a.config.Guard, a.pass.List.Fleet
+	if guard != nil {
+		if err := guard.Papers().CheckAttacher(a.config.Self); err != nil {
+			return err
+		}
+	}
+	if own := a.Edition(); own.Number > 0 && own.Fleet != key || guard.NamesOtherFleet(key) {
+		return ErrOtherFleet
+	}
+	_, err := a.lacksGrant()
+	return err
+}
+
+// lacksGrant reports whether one has yet to be signed, or why it cannot be.
+func (a *attaching) lacksGrant() (bool, error) {
+	guard := a.config.Guard
+	if guard == nil {
+		return false, nil
+	}
+	signer, _, err := guard.Signer(nil)
+	if err != nil {
+		return false, err
+	}
+	drafts, err := guard.FleetGrant(a.pass.List.Fleet)(signer)
+	return len(drafts) > 0, err
+}
+
+// run calls next with an errand's result, unless the call has failed meanwhile.
+func (a *attaching) run(e *visit.Errand, next func(error)) {
+	a.stopErrand = a.start(e, func(result error) {
+		a.pass.List = e.List()
+		if err := a.check(); err != nil && !a.closed {
+			a.end(err)
+		} else {
+			next(result)
+		}
+	})
+}
+
+// probe offers the ticket if the fleet has the channel already, or gets it within a wait.
+func (a *attaching) probe(wait time.Duration, otherwise func()) {
+	a.run(visit.Probe(a.member.Now(), a.member.Calls(), a.pass.List, wait), func(err error) {
+		switch {
+		case err == nil:
+			a.offer()
+		case errors.Is(err, fleet.BadToken):
+			otherwise()
+		default:
+			a.end(err)
+		}
+	})
+}
+
+func (a *attaching) offer() {
+	ticket := fleet.Ticket{Secret: a.config.Settings.Secret.Link(), Token: a.pass.Token, Introducers: a.introducers}
+	var papers visit.Papers
+	if guard := a.config.Guard; guard != nil {
+		ticket.Owner, papers = guard.Papers().Owner(), guard.Papers()
+	}
+	a.run(visit.Attach(a.member.Now(), a.member.Calls(), a.pass.List, ticket, papers), func(err error) {
+		switch lacks, _ := a.lacksGrant(); { // run has checked it
+		case err != nil:
+			a.end(err)
+		case lacks:
+			a.grant()
+		default:
+			a.adopt()
+		}
+	})
+}
+
+// grant signs the fleet's Grant, and offers the ticket again so that the keepers get that too.
+func (a *attaching) grant() {
+	a.Moderate(nil, a.config.Guard.FleetGrant(a.pass.List.Fleet), func(err error) {
+		switch {
+		case a.closed:
+			a.end(a.config.ErrLeft)
+		case err != nil:
+			a.end(err)
+		default:
+			if a.learn(a.pass.List); a.done != nil {
+				a.offer()
+			}
+		}
+	})
+}
+
+func (a *attaching) adopt() {
+	a.learn(a.pass.List)
+	if a.member.AfterCommit(a.end); a.member.Visitor() != nil {
+		a.member.Visitor().Retry(a.member.Now()) // the token may be a roomier one
+	}
+}

@@ -1,0 +1,105 @@
+package guest
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// List returns the one that the member has stored, or nil. It is out of use while the records do not let its fleet keep the channel.
+func (g *Guest) List() *fleet.List { return g.list }
+
+// Edition returns that of the list in use.
+func (g *Guest) Edition() visit.Edition {
+	if g.member.Visitor() == nil {
+		return visit.Edition{}
+	}
+	return visit.EditionOf(g.list)
+}
+
+// LoadList takes the one in the settings. Without it, the member learns it again from a neighbour.
+func (g *Guest) LoadList() {
+	stored := &g.config.Settings.Fleet
+	if list, err := fleet.ParseList(stored.List); err == nil {
+		g.list, stored.List = list, list.Raw // a node's channels mostly have the same
+		g.ReviewList()
+	}
+}
+
+// ReviewList follows a change of the records. If damage has taken all those about the fleet, the keepers bring them back.
+func (g *Guest) ReviewList() {
+	if g.list == nil || g.closed {
+		return
+	}
+	guard, inUse := g.config.Guard, g.member.Visitor() != nil
+	switch may := guard.MayKeep(g.list.Fleet, true) || guard.AwaitsPass(g.list.Fleet); {
+	case may && !inUse:
+		g.member.UseFleet(g.list)
+	case inUse && !may:
+		g.stopOffering()
+		g.endCalls(ErrNoFleet)
+		g.member.DropFleet()
+	}
+}
+
+// named reports whether the member's invite names any of some keepers.
+func (g *Guest) named(keepers []fleet.Keeper) bool {
+	return slices.ContainsFunc(g.config.Settings.Keepers, func(invited fleet.Keeper) bool {
+		return slices.ContainsFunc(keepers, func(k fleet.Keeper) bool { return k.Key == invited.Key })
+	})
+}
+
+func (g *Guest) prefers(e visit.Edition, keepers []fleet.Keeper) bool {
+	stored := visit.EditionOf(g.list)
+	return !g.closed && g.config.Settings.Ticket == nil && e.Beats(g.Edition()) && (e.Fleet == stored.Fleet && e.Beats(stored) ||
+		e.Fleet != stored.Fleet && g.config.Guard.MayKeep(e.Fleet, g.named(keepers)))
+}
+
+// learn takes a list, if it is better than the one that the channel has.
+func (g *Guest) learn(list *fleet.List) {
+	if !g.prefers(visit.EditionOf(list), list.Keepers) {
+		return
+	}
+	if list.Fleet != visit.EditionOf(g.list).Fleet {
+		g.FleetReplaced()
+	}
+	g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.List = list.Raw })
+	if g.list = list; g.member.Visitor() != nil {
+		g.member.UseFleet(list)
+	}
+	g.ReviewList()
+}
+
+// Hear gets a better list that a neighbour has named from its keepers, unless such calls are under way.
+func (g *Guest) Hear(named frame.Fleet) {
+	if len(named.Keepers) == 0 || !g.prefers(visit.Edition{Fleet: named.Key, Number: named.Number}, named.Keepers) {
+		return
+	}
+	sessions := g.member.Calls().Sessions
+	if slices.ContainsFunc(g.listing, func(call *session.Call) bool { return !sessions.Failing(call.To) }) {
+		return
+	}
+	g.stopListing()
+	for _, k := range named.Keepers {
+		g.listing = append(g.listing, visit.FetchList(g.member.Now(), sessions, k, func(_ mono.Time, list *fleet.List) {
+			if g.stopListing(); list != nil && list.Fleet == named.Key {
+				g.learn(list)
+			}
+		}))
+	}
+}
+
+// FetchesList reports whether they are.
+func (g *Guest) FetchesList() bool { return len(g.listing) > 0 }
+
+func (g *Guest) stopListing() {
+	for _, call := range g.listing {
+		g.member.Calls().Sessions.Cancel(call)
+	}
+	g.listing = nil
+}

@@ -1,0 +1,115 @@
+package guest
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/proto/outbox"
+	"kestrel.example/skein/internal/proto/policy"
+)
+
+// A record that the app has had signed is owed until two keepers have it on disk. Where there are none, or they do not
+// answer, neighbours that are staying will do: as many as confirm a message, or after holdersWait just one.
+
+const holdersWait = 2 * time.Second
+
+// Moderate is [owned.Guard.Moderate], and counts the records as owed before it calls done. An Invite is not, since its text carries it.
+func (g *Guest) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) {
+	count := 0
+	counted := func(s policy.Signer) ([]record.Draft, error) {
+		drafts, err := draft(s)
+		for _, d := range drafts {
+			if d.Kind != record.Invite {
+				count++
+			}
+		}
+		return drafts, err
+	}
+	g.member.Touch()
+	err := g.config.Guard.Moderate(owner, counted, func(err error) {
+		if err != nil || count == 0 || g.closed {
+			done(err)
+			return
+		}
+		g.settlesAt = 0
+		g.config.Writer.Amend(func(s *folder.Settings) { s.OwedRecords += count })
+		g.member.StatusChanged()
+		g.config.Writer.After(func(error) { done(nil) }) // the records are stored, and the node keeps trying to store the count
+	})
+	if err != nil {
+		done(err)
+	}
+}
+
+// Owed counts those records, and a subscription or its end that the keepers have yet to take.
+func (g *Guest) Owed() int {
+	s := g.config.Settings
+	if g.Subscribed() && (s.Fleet.Pending || s.Departing) {
+		return s.OwedRecords + 1
+	}
+	return s.OwedRecords
+}
+
+// holders counts the neighbours that are staying, and those of them that have all the member's records on disk.
+func (g *Guest) holders() (holders, staying int) {
+	return g.config.Guard.Papers().Holders(g.member.Stays)
+}
+
+// MayHoldLastRecords reports whether a leaver has any that no member which stays is known to have, whoever signed them.
+// Absent says that such a member may be out of reach.
+func (g *Guest) MayHoldLastRecords(absent bool) bool {
+	owes := g.config.Settings.OwedRecords > 0
+	if g.config.Guard == nil || !owes && g.config.Guard.Role() == record.None {
+		return false
+	}
+	holders, staying := g.holders()
+	return owes && g.member.Visitor() != nil || (absent || staying > 0) && (owes || holders == 0)
+}
+
+// paidAt returns when the owed records count as with others, as things stand. It is 0 if that has yet to be decided.
+func (g *Guest) paidAt() mono.Time {
+	v := g.member.Visitor()
+	switch holders, staying := g.holders(); {
+	case v != nil && v.RecordsKept():
+	case v != nil && !v.LooksInVain() || holders == 0:
+		return mono.Never
+	case holders < min(staying, outbox.Quorum):
+		return g.settlesAt
+	}
+	return mono.LongAgo
+}
+
+// presses reports whether the member needs to know who has its records.
+func (g *Guest) presses() bool {
+	return g.config.Guard != nil && (g.config.Settings.OwedRecords > 0 || g.config.Settings.Departing)
+}
+
+func (g *Guest) owedDeadline() mono.Time {
+	switch {
+	case g.presses() != g.pressing:
+		return g.member.Now()
+	case g.config.Settings.OwedRecords > 0:
+		return max(g.paidAt(), g.member.Now())
+	}
+	return mono.Never
+}
+
+func (g *Guest) tickOwed() {
+	if now := g.member.Now(); g.config.Settings.OwedRecords > 0 && g.paidAt() != mono.Never {
+		if g.settlesAt = cmp.Or(g.settlesAt, now.Add(holdersWait)); g.paidAt() <= now {
+			g.config.Writer.Amend(func(s *folder.Settings) { s.OwedRecords = 0 })
+			g.member.StatusChanged()
+		}
+	}
+	if g.presses() != g.pressing {
+		g.pressing = !g.pressing
+		g.config.Guard.Papers().Press(g.member.Now(), g.pressing)
+		if v := g.member.Visitor(); v != nil {
+			v.Changed(g.member.Now())
+		}
+	}
+}
