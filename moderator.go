@@ -53,8 +53,11 @@ func (m moderator) AsksOnly(key wire.Key) bool {
 }
 
 func (m moderator) CatchUp(joins bool) error {
-	c := m.channel
-	ctx, cancel := context.WithTimeout(m.ctx, longCatchUpWait)
+	c, wait := m.channel, longCatchUpWait
+	if deadline, bounded := m.ctx.Deadline(); bounded { // the call needs time for what it does without a Sync
+		wait = min(wait, time.Until(deadline)/4*3)
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, wait)
 	defer cancel()
 	impatience := time.AfterFunc(catchUpWait, func() {
 		defer cancel()

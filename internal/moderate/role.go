@@ -16,6 +16,10 @@ var (
 	errKeep = fmt.Errorf("%w: the role is set, but a post to keep stays void, by the owner's word or with the author's admission", policy.ErrForbidden)
 )
 
+func onlyErased(why error) error {
+	return fmt.Errorf("%w; it has erased the posts that it has, but not set the role", why)
+}
+
 // RoleChange is a call that gives a key a role.
 type RoleChange struct {
 	Key        wire.Key
@@ -41,11 +45,13 @@ func (c *RoleChange) Run(n Node) error {
 	if c.Erase && c.Lowers && c.Role < record.Writer {
 		return c.purge(n)
 	}
-	unsure, err := c.round(n)
-	if unsure && err == nil { // the key itself may answer now
-		_, err = c.round(n)
+	if unsure, err := c.round(n); !unsure || err != nil {
+		return err
 	}
-	return err
+	if _, err := c.round(n); err != nil { // the key itself may answer now
+		return fmt.Errorf("%w; it has raised the key, which may have a higher role elsewhere", err)
+	}
+	return nil
 }
 
 func (c *RoleChange) present(g policy.Signer) record.Role {
@@ -87,6 +93,10 @@ func (c *RoleChange) round(n Node) (unsure bool, err error) {
 		unsure = s.stale != nil && g.IsOwner() && c.Role < record.Moderator && !c.alone(g, self)
 		return c.draft(g, &s, keep)
 	})
+	if c.Erase && errors.Is(err, ErrPartial) {
+		erase := func(g policy.Signer) ([]record.Draft, error) { return c.erasure(g, &s) }
+		err = cmp.Or(n.Sign(erase), onlyErased(err))
+	}
 	if err != nil {
 		return false, err
 	}
@@ -123,7 +133,7 @@ func (c *RoleChange) dropStands(g policy.Signer, s *survey, voids bool) bool {
 	keep, seen := setOf(c.Keep), setOf(s.posts(func(policy.Header) bool { return true }))
 	shown := setOf(s.posts(func(h policy.Header) bool { return c.wrote(h) && g.State().Stands(h) && !g.State().Redacted(h) }))
 	return slices.ContainsFunc(c.Drop, func(post wire.PostID) bool {
-		return !keep[post] && (shown[post] && !voids || (shown[post] || !seen[post]) && g.MustKeep(c.Key, record.ID(post)))
+		return !keep[post] && (shown[post] || !seen[post]) && (!voids || g.MustKeep(c.Key, record.ID(post)))
 	})
 }
 
@@ -211,7 +221,7 @@ func (c *RoleChange) purge(n Node) error {
 			return nil, err
 		case s.stale != nil:
 			if drafts, _ = restrain(g); c.present(g) == record.Moderator {
-				refusal = fmt.Errorf("%w; it has erased the posts that it has, but the key is still a moderator", s.stale)
+				refusal = onlyErased(s.stale)
 			}
 		}
 		erasure, err := c.erasure(g, &s)

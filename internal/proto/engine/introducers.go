@@ -48,7 +48,12 @@ func (c *Channel) move(to frame.Move) error {
 		return err
 	}
 	to.List = introducerTexts(addrs, names)
-	c.amend(func(s *Settings) { s.Introducers, s.IntroducerNames, s.Move = addrs, names, to })
+	c.amend(func(s *Settings) {
+		if s.Owned != nil && s.Move.Edition == 0 {
+			s.Unmoved = &frame.Move{List: introducerTexts(s.Introducers, s.IntroducerNames)}
+		}
+		s.Introducers, s.IntroducerNames, s.Move = addrs, names, to
+	})
 	c.invited = directory.List{}
 	c.useIntroducers()
 	c.moves.Tell(c.now())

@@ -208,3 +208,21 @@ func TestFilesThatDifferAreWrittenAnewWithNoNewRecord(t *testing.T) {
 		t.Error("one write is not enough")
 	}
 }
+
+// The app may have read the key's messages before the folder was restored.
+func TestAPassThatArrivesVoidIsAChange(t *testing.T) {
+	signer, member := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), ed25519.NewKeyFromSeed(slices.Repeat([]byte{2}, ed25519.SeedSize))
+	invite := record.Draft{Kind: record.Invite, Subject: wire.KeyOf(signer), Role: record.Writer}.Sign(wire.ChannelID{}, owner)
+	appointment := record.Draft{Kind: record.Grant, Subject: wire.KeyOf(signer), Role: record.Moderator}.Sign(wire.ChannelID{}, owner)
+	for _, pass := range []*record.Record{
+		record.Draft{Kind: record.Join, Under: invite.ID, Subject: wire.KeyOf(member)}.Sign(wire.ChannelID{}, signer, member),
+		record.Draft{Kind: record.Grant, Under: appointment.ID, Subject: wire.KeyOf(member), Role: record.Writer}.Sign(wire.ChannelID{}, signer),
+	} {
+		d := newDesk()
+		d.write(0, nil, invite, appointment, record.Draft{Kind: record.Lower, Subject: wire.KeyOf(signer)}.Sign(wire.ChannelID{}, owner))
+		d.write(0, nil)
+		d.Take(pass, true)
+		d.write(2, nil)
+		d.read(t, at(1), 0, 2, pass.Subject[0])
+	}
+}

@@ -103,3 +103,19 @@ func TestMessageOfAStrangerStaysParked(t *testing.T) {
 		t.Fatalf("its hand-over gets %v", err)
 	}
 }
+
+func TestAModeratorCannotSignPastItsQuota(t *testing.T) {
+	c, posts := newCreator(t), make([]wire.PostID, record.MaxList)
+	for call := range 17 {
+		for i := range posts {
+			posts[i] = wire.PostID{byte(call), byte(i >> 8), byte(i)}
+		}
+		err := c.guard.Moderate(nil, func(s policy.Signer) ([]record.Draft, error) { return s.Redact(posts, nil) }, func(error) {})
+		if errors.Is(err, policy.ErrForbidden) != (call == 16) {
+			t.Fatalf("after %d MB of records the call gets %v", call, err)
+		}
+		if call == 0 { // stored records and those that wait count alike
+			c.settle()
+		}
+	}
+}

@@ -125,7 +125,7 @@ func (g Signer) Grant(key wire.Key, role record.Role) ([]record.Draft, error) {
 		switch {
 		case !a.lowers():
 		case a.rank() > g.rank && a.Role < role:
-			return nil, fmt.Errorf("%w: the owner has lowered that key, so only the owner can raise it", ErrForbidden)
+			return nil, fmt.Errorf("%w: the owner has at some time lowered that key, so only the owner can raise it", ErrForbidden)
 		case a.rank() > role: // a moderator's grant travels in invites, so it names no more than it must
 			d.List = append(d.List, a.ID)
 		}

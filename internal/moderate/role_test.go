@@ -1,0 +1,83 @@
+package moderate_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/moderate"
+	"kestrel.example/skein/internal/proto/policy"
+)
+
+// club returns a channel of a moderator and two writers, who are all up to date.
+func club() (w *world, ann, bob, sam *member) {
+	w = newWorld(1)
+	ann, bob, sam = w.members[0], w.join(w.newMember(), w.invites()[0]), w.join(w.newMember(), w.invites()[0])
+	w.sync(w.members...)
+	return w, ann, bob, sam
+}
+
+func run(t *testing.T, c *caller, change moderate.RoleChange, want error) {
+	t.Helper()
+	if err := change.Run(c); !errors.Is(err, want) {
+		t.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func TestASpammerIsPurgedFromANodeThatIsBehind(t *testing.T) {
+	for _, who := range []string{"a moderator", "the owner at a moderator", "the owner at a writer"} {
+		w, ann, bob, sam := club()
+		c := map[string]*caller{"a moderator": w.caller(ann, ann.key), "the owner at a moderator": w.caller(ann, owner), "the owner at a writer": w.caller(bob, owner)}[who]
+		seen := w.write(sam)
+		w.sync(c.member)
+		unseen := w.write(sam)
+		c.offline = true
+		run(t, c, moderate.RoleChange{Key: sam.key, Erase: true}, moderate.ErrPartial)
+		if c.Admits(sam.key) || !c.Redacted(seen) || c.Stands(unseen) || len(c.Members()) != 2 {
+			t.Errorf("%s has left the spammer or its posts, or made a member", who)
+		}
+	}
+}
+
+func TestAPurgeBansBeforeItCatchesUp(t *testing.T) {
+	w, ann, _, sam := club()
+	c, banned := w.caller(ann, owner), false
+	c.meanwhile = func() { banned = banned || !c.caughtUp && !ann.Admits(sam.key) }
+	if run(t, c, moderate.RoleChange{Key: sam.key, Erase: true}, nil); !banned {
+		t.Error("the spammer could write while the node caught up")
+	}
+}
+
+func TestAnOwnerWithNobodyToAskCanBanAndLiftTheBan(t *testing.T) {
+	w := newWorld(1)
+	ann, sam := w.members[0], w.join(w.newMember(), w.invites()[0])
+	ann.offline = true
+	run(t, w.caller(ann, owner), moderate.RoleChange{Key: sam.key, Partial: true}, nil)
+	run(t, w.caller(ann, owner), moderate.RoleChange{Key: sam.key, Role: record.Writer}, nil)
+}
+
+func TestAModeratorIsToldThatItCannotKeepWhatTheOwnerHasDropped(t *testing.T) {
+	w, ann, _, sam := club()
+	posts := []wire.PostID{w.write(sam).Post}
+	run(t, w.caller(ann, owner), moderate.RoleChange{Key: sam.key, Drop: posts}, nil)
+	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Keep: posts, Partial: true}, policy.ErrForbidden)
+	run(t, w.caller(ann, owner), moderate.RoleChange{Key: sam.key, Keep: posts, Partial: true}, nil)
+}
+
+func TestAnInviteCannotBePurged(t *testing.T) {
+	w, ann, _, _ := club()
+	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: w.invites()[0].Subject, Erase: true}, policy.ErrForbidden)
+}
+
+func TestACallSaysThatAnotherHasOvertakenIt(t *testing.T) {
+	w, ann, bob, sam := club()
+	c := w.caller(ann, ann.key)
+	c.meanwhile = func() {
+		if !ann.Admits(sam.key) {
+			run(t, w.caller(bob, owner), moderate.RoleChange{Key: sam.key, Role: record.Writer}, nil)
+			w.sync(ann)
+		}
+	}
+	run(t, c, moderate.RoleChange{Key: sam.key}, moderate.ErrPartial)
+}
