@@ -37,7 +37,7 @@ func TestALeaverHandsOnItsRecords(t *testing.T) {
 	w := newUnattachedWorld(t)
 	bob := w.neighbour()
 	w.mod.phone.cutOff = true
-	w.redactMany(1, 7000)
+	w.redactMany(1, record.MaxList) // it takes longer to fetch than the log to hand on
 	w.mod.Depart(w.now)
 	w.run(2 * time.Second)
 	w.mod.phone.cutOff = false
