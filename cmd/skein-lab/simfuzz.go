@@ -32,10 +32,14 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	noRetries := flags.Bool("no-retries", false, "leave out retries after a set-back, second devices and giving up after a time")
 	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
 	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
+	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
 	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Owned: *owned, MockCiphers: *mockCiphers}
+	if *attached {
+		draw.Owned, draw.Keepers, draw.Attached = true, true, true
+	}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
 	}
@@ -76,6 +80,9 @@ func replayFlags(draw sim.Drawing) string {
 	}
 	if draw.Owned {
 		flags += " --owned"
+	}
+	if draw.Attached {
+		flags += " --attached"
 	}
 	if draw.Overrun {
 		flags += " --overrun"

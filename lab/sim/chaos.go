@@ -71,6 +71,8 @@ type Chaos struct {
 	// with Revokes about two of them revoke the invite.
 	Moderates     float64
 	Bans, Revokes bool
+	// OwnerAttaches has the first app of each owned channel appoint itself, so that it may attach the fleet.
+	OwnerAttaches bool
 }
 
 // chaos applies a Chaos to one phone.

@@ -16,6 +16,10 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
+func TestDrawnOwnedSeedsWithKeepers(t *testing.T) {
+	trySeeds(t, Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}, 1, *seeds/6)
+}
+
 func TestDrawnOwnedSeeds(t *testing.T) {
 	trySeeds(t, Drawing{Size: 1, Owned: true, MockCiphers: true}, 40_001, *seeds/3)
 }
