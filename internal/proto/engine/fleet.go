@@ -85,8 +85,12 @@ func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
 	}
 	c.roll.HeardFleet(c.now(), from.Peer, f.Key)
 	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)
-	c.guest.Hear(f)
+	if c.guest.Hear(f); c.node.keeper != nil {
+		c.herald.Concede(c.now(), c.queue, from.Peer, f, c.Fleet(), func(key wire.Key) bool { return c.owned.MayKeep(key, false) })
+	}
 }
+
+func (v *visited) Conceded() bool { return v.herald.Conceded() }
 
 // ShowFleet tells the channel's roll and its neighbours of its list.
 func (c *Channel) ShowFleet() {

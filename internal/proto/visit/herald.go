@@ -49,6 +49,8 @@ type Herald struct {
 	telling bool
 	due     mono.Time
 	pause   time.Duration
+	// winner, unless nil, names a fleet that has won the channel from this keeper's.
+	winner *frame.Fleet
 }
 
 type hearing struct {
@@ -99,6 +101,24 @@ func (h *Herald) Receive(now mono.Time, out pace.Sender, from *mesh.Peer, f fram
 		send(now, out, from, frame.Fleet{Key: own.Fleet, Number: own.Number})
 	}
 }
+
+// Concede is a keeper's, for a neighbour's frame. If that names a fleet which beats the keeper's and may keep the channel, the
+// keeper passes it on to each phone that still has its own. Otherwise those that only visit would never hear of it.
+func (h *Herald) Concede(now mono.Time, out pace.Sender, from *mesh.Peer, f frame.Fleet, own *fleet.List, mayKeep func(wire.Key) bool) {
+	if f.Key != own.Fleet && len(f.Keepers) > 0 && (Edition{f.Key, f.Number}).Beats(EditionOf(own)) && mayKeep(f.Key) {
+		h.winner = &frame.Fleet{Key: f.Key, Number: f.Number, Keepers: f.Keepers}
+	}
+	switch {
+	case h.winner == nil:
+	case !mayKeep(h.winner.Key):
+		h.winner = nil
+	case f.Key == own.Fleet && own.Index(from.Key) < 0:
+		send(now, out, from, *h.winner)
+	}
+}
+
+// Conceded reports whether there is such a fleet.
+func (h *Herald) Conceded() bool { return h.winner != nil }
 
 func send(now mono.Time, out pace.Sender, to *mesh.Peer, f frame.Fleet) {
 	out.Send(now, to, pace.Terms{Life: time.Second, Key: pace.Key(frame.KindFleet, 0)}, f.Append(nil))
