@@ -30,7 +30,8 @@ var (
 )
 
 // Admin moderates an owned channel. Each call returns once its records are on this node's disk, from where they spread
-// like messages. After an error or a crash, repeat the call.
+// like messages, and waits briefly for others to store them. One that has synced with keepers fails with [ErrNotSynced] if
+// those then fall silent. After an error or a crash, repeat the call.
 type Admin struct {
 	channel *Channel
 	owner   ed25519.PrivateKey
@@ -84,7 +85,9 @@ func (a Admin) move(introducers []string) error {
 		return err
 	}
 	list, now := append(names, convert(addrs, netip.AddrPort.String)...), uint64(max(0, time.Now().UnixMilli()))
-	return a.sign(context.Background(), func(s policy.Signer) ([]record.Draft, error) { return s.Move(now, list) })
+	return a.run(context.Background(), func(n moderate.Node) error {
+		return n.Sign(func(s policy.Signer) ([]record.Draft, error) { return s.Move(now, list) })
+	})
 }
 
 // LowerOption adjusts what [Admin.SetRole] and [Admin.Revoke] let stand.
@@ -131,7 +134,7 @@ func wirePost(p PostID) wire.PostID { return wire.PostID(p) }
 func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) error {
 	l := loweringOf(options)
 	except := convert(l.except, func(k Key) wire.Key { return wire.Key(k) })
-	return moderate.Revocation{Invite: wire.Key(invite), Except: except, Partial: l.partial}.Run(moderator{a, ctx})
+	return a.run(ctx, moderate.Revocation{Invite: wire.Key(invite), Except: except, Partial: l.partial}.Run)
 }
 
 // SetRole gives a key a role: [None] bans it, and [Reader] mutes it. Its posts in this node's log then go on standing, and
@@ -146,7 +149,7 @@ func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...Lower
 		Key: wire.Key(key), Role: record.Role(role), Keep: convert(l.keep, wirePost), Drop: convert(l.drop, wirePost),
 		Erase: l.erase, Partial: l.partial, Lowers: a.channel.unfinished.has(key, role),
 	}
-	err := change.Run(moderator{a, ctx})
+	err := a.run(ctx, change.Run)
 	a.channel.unfinished.set(key, role, change.Lowers && err != nil && !errors.Is(err, ErrForbidden))
 	return err
 }
@@ -187,5 +190,5 @@ func (u *unfinished) set(key Key, role Role, failed bool) {
 // Redact has every member erase the payloads of posts from its files, for good. A post need not be in this node's log.
 // But then it may be another moderator's, and stay: if the channel has one, the call redacts and fails with [ErrPartial].
 func (a Admin) Redact(ctx context.Context, posts ...PostID) error {
-	return moderate.Redaction(convert(posts, wirePost)).Run(moderator{a, ctx})
+	return a.run(ctx, moderate.Redaction(convert(posts, wirePost)).Run)
 }

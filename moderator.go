@@ -23,19 +23,42 @@ const catchUpWait, longCatchUpWait = 4 * time.Second, 15 * time.Second
 // moderator is a channel as one call of an [Admin] sees it. It implements [moderate.Node].
 type moderator struct {
 	Admin
-	ctx context.Context
+	ctx              context.Context
+	caughtUp, signed bool
 }
 
-func (m moderator) Key() wire.Key { return wire.Key(m.channel.node.Key()) }
+// run makes a call, and then gives others time to store its records. Otherwise a phone that sleeps at once would hold back
+// a ban, which later voids what keepers have accepted meanwhile.
+func (a Admin) run(ctx context.Context, call func(moderate.Node) error) error {
+	m := &moderator{Admin: a, ctx: ctx}
+	switch err := call(m); {
+	case !m.signed:
+		return err
+	case err != nil || !m.caughtUp || !a.channel.hasKeepers():
+		brief, cancel := context.WithTimeout(ctx, catchUpWait)
+		defer cancel()
+		a.channel.awaitRecords(brief, false)
+		return err
+	case !a.channel.awaitRecords(ctx, true):
+		return fmt.Errorf("%w: the call has taken effect on this node, but the keepers have yet to store it", ErrNotSynced)
+	}
+	return nil
+}
 
-func (m moderator) Nonce() (nonce wire.PostID) {
+func (m *moderator) Key() wire.Key { return wire.Key(m.channel.node.Key()) }
+
+func (m *moderator) Nonce() (nonce wire.PostID) {
 	rand.Read(nonce[:])
 	return nonce
 }
 
-func (m moderator) Sign(draft moderate.Drafter) error { return m.sign(m.ctx, draft) }
+func (m *moderator) Sign(draft moderate.Drafter) error {
+	err := m.sign(m.ctx, draft)
+	m.signed = m.signed || err == nil
+	return err
+}
 
-func (m moderator) Look(read func(policy.Signer) error) error {
+func (m *moderator) Look(read func(policy.Signer) error) error {
 	return m.channel.with(func(mono.Time) error {
 		signer, _, err := m.channel.inner.Signer(m.owner)
 		if err != nil {
@@ -47,12 +70,12 @@ func (m moderator) Look(read func(policy.Signer) error) error {
 
 func (c *Channel) hasKeepers() bool { return query(c, (*engine.Channel).Visits) }
 
-func (m moderator) AsksOnly(key wire.Key) bool {
+func (m *moderator) AsksOnly(key wire.Key) bool {
 	linked := m.channel.Status().Neighbours
 	return len(linked) > 0 && !m.channel.hasKeepers() && !slices.ContainsFunc(linked, func(n Neighbour) bool { return n.Key != Key(key) })
 }
 
-func (m moderator) CatchUp(joins bool) error {
+func (m *moderator) CatchUp(joins bool) error {
 	c, wait := m.channel, longCatchUpWait
 	if deadline, bounded := m.ctx.Deadline(); bounded { // the call needs time for what it does without a Sync
 		wait = min(wait, time.Until(deadline)/4*3)
@@ -71,6 +94,7 @@ func (m moderator) CatchUp(joins bool) error {
 	if why := c.catchUp(ctx, joins); why != "" {
 		return fmt.Errorf("%w: %s", ErrPartial, why)
 	}
+	m.caughtUp = true
 	return nil
 }
 
@@ -108,7 +132,7 @@ func (c *Channel) catchUp(ctx context.Context, joins bool) string {
 	return why
 }
 
-func (m moderator) Scan(match func(policy.Header) bool) (found []policy.Header, whole bool, err error) {
+func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header, whole bool, err error) {
 	c := m.channel
 	r := reader{channel: c, position: c.Start(), skipsChanges: true, entries: make([]store.Entry, maxBatch)}
 	for m.ctx.Err() == nil {
