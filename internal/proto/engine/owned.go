@@ -114,6 +114,8 @@ func (s *services) ReceiveFleet(from elect.Route, body []byte) {
 
 func (s *services) Fleet() *fleet.List { return cmp.Or((*Channel)(s).Fleet(), s.guest.List()) }
 
+func (s *services) Signed(records []*record.Record) { s.guest.Signed(records) }
+
 func (s *services) Rejudged() {
 	s.guest.ReviewList()
 	(*Channel)(s).emit(Event{Kind: Rejudged})

@@ -17,27 +17,24 @@ import (
 
 const holdersWait = 2 * time.Second
 
-// Moderate is [owned.Guard.Moderate], and counts the records as owed before it calls done. An Invite is not, since its text carries it.
-func (g *Guest) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) {
-	count := 0
-	counted := func(s policy.Signer) ([]record.Draft, error) {
-		drafts, err := draft(s)
-		for _, d := range drafts {
-			if d.Kind != record.Invite {
-				count++
-			}
+// Signed counts records as owed. An Invite is not, since the invite's text carries it.
+func (g *Guest) Signed(records []*record.Record) {
+	for _, r := range records {
+		if r.Kind != record.Invite && !g.closed {
+			g.settlesAt = 0
+			g.config.Writer.Amend(func(s *folder.Settings) { s.OwedRecords++ })
 		}
-		return drafts, err
 	}
+}
+
+// Moderate is [owned.Guard.Moderate], and also waits until that count is stored.
+func (g *Guest) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) {
 	g.member.Touch()
-	err := g.config.Guard.Moderate(owner, counted, func(err error) {
-		if err != nil || count == 0 || g.closed {
+	err := g.config.Guard.Moderate(owner, draft, func(err error) {
+		if err != nil || g.config.Settings.OwedRecords == 0 || g.closed {
 			done(err)
 			return
 		}
-		g.settlesAt = 0
-		g.config.Writer.Amend(func(s *folder.Settings) { s.OwedRecords += count })
-		g.member.StatusChanged()
 		g.config.Writer.After(func(error) { done(nil) }) // the records are stored, and the node keeps trying to store the count
 	})
 	if err != nil {

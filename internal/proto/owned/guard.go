@@ -50,6 +50,8 @@ type Member interface {
 	ReviewGaps()
 	// RetryLaterIf takes the result of a delivery.
 	RetryLaterIf(error)
+	// Signed takes the records that were signed here, once they count.
+	Signed([]*record.Record)
 	// Rejudged and Readable tell the app.
 	Rejudged()
 	Readable()
