@@ -47,16 +47,17 @@ func newCreator(t *testing.T) *creator {
 	return c
 }
 
-func (c *creator) Now() mono.Time         { return 0 }
-func (c *creator) Touch()                 {}
-func (c *creator) StoreClosed() bool      { return false }
-func (c *creator) Fleet() *fleet.List     { return nil }
-func (c *creator) Move(frame.Move) error  { return nil }
-func (c *creator) WatchGaps()             {}
-func (c *creator) ReviewGaps()            {}
-func (c *creator) RetryLaterIf(err error) { c.Check(err) }
-func (c *creator) Rejudged()              {}
-func (c *creator) Readable()              {}
+func (c *creator) Now() mono.Time          { return 0 }
+func (c *creator) Touch()                  {}
+func (c *creator) StoreClosed() bool       { return false }
+func (c *creator) Fleet() *fleet.List      { return nil }
+func (c *creator) Move(frame.Move) error   { return nil }
+func (c *creator) WatchGaps()              {}
+func (c *creator) ReviewGaps()             {}
+func (c *creator) RetryLaterIf(err error)  { c.Check(err) }
+func (c *creator) Rejudged()               {}
+func (c *creator) Signed([]*record.Record) {}
+func (c *creator) Readable()               {}
 
 // settle writes all that is due.
 func (c *creator) settle() {

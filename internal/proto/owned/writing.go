@@ -161,6 +161,7 @@ func (g *Guard) written(w *minutes.Write) {
 	if len(w.Signed) > 0 {
 		g.stale = true
 		g.exchange.Added(g.now(), w.Signed)
+		g.member.Signed(w.Signed)
 	}
 	if g.reviewStragglers(); g.erasingDue() {
 		g.erase()
