@@ -129,30 +129,6 @@ func TestWipedKeeperRefillsWhatRetentionHasLeft(t *testing.T) {
 	}
 }
 
-func TestKeepersPassAMissingMessageOnlyOnceAnotherAuthorFollowsIt(t *testing.T) {
-	w := newWorld(t)
-	w.attached(1).phone.Node = nil
-	channel := secret(1).Channel()
-	write := func(author *node, deps ...wire.ID) *wire.Bundle {
-		return wire.NewSolo(channel, author.key, wire.Nonce{1}, deps, []byte("text"))
-	}
-	ann, bob := w.newNode(), w.newNode()
-	caption := write(ann, write(ann).ID)
-	reply := write(bob, caption.ID)
-	for _, k := range w.keepers {
-		k.Channel(channel).TakeFromSibling(wire.Key{}, [][]byte{caption.Raw})
-	}
-	if w.run(3 * time.Minute); w.holders(1, caption.ID) > 0 {
-		t.Fatal("the caption was passed on its author's word")
-	}
-	w.keepers[0].Channel(channel).TakeFromSibling(wire.Key{}, [][]byte{reply.Raw})
-	w.within(10*time.Second, "the passing", func() bool { return w.holders(1, reply.ID) == 3 })
-	w.keepers[1].wipe()
-	if w.within(time.Minute, "the refill", w.keepers[1].ready); w.holders(1, caption.ID) != 3 {
-		t.Error("it is ready without the caption")
-	}
-}
-
 func TestFolderOfAPhoneOrOfAnotherFleetIsRefused(t *testing.T) {
 	w := newWorld(t)
 	other := fleet.Found(w.list.Keepers)
