@@ -34,6 +34,7 @@ type Seats interface {
 // Member is the keeper as a member of the channel.
 type Member interface {
 	visit.Log
+	visit.Incomplete
 	// Now returns the time of the input that is being handled, and Touch has Deadline looked at after that.
 	Now() mono.Time
 	Touch()

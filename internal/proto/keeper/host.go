@@ -28,7 +28,7 @@ func (h *host) Save(r seat.Record, done func(mono.Time, error)) {
 
 func (h *host) Wall() time.Time { return h.config.Wall() }
 
-func (h *host) Heads(id wire.ChannelID) []wire.ID { return h.channels[id].StoredHeads() }
+func (h *host) Heads(id wire.ChannelID) []wire.ID { return h.channels[id].SharedHeads() }
 
 func (h *host) Ticket(id wire.ChannelID) []byte { return h.channels[id].Settings().Ticket }
 
