@@ -26,7 +26,8 @@ type attaching struct {
 // Expectant says that the member is a newcomer that may yet hear of a fleet.
 func (g *Guest) Attach(pass fleet.Pass, introducers []string, expectant bool, done func(error)) (stop func()) {
 	a := &attaching{g, pass, introducers, done, func() {}}
-	if g.list != nil && g.list.Supersedes(pass.List) {
+	if visit.EditionOf(g.list).Fleet == pass.List.Fleet { // a later list of its own fleet serves a member of any role
+		g.learn(pass.List)
 		a.pass.List = g.list
 	}
 	// The keepers that an invite names may all have been replaced since, so only the fleet can tell whether they were its own.
