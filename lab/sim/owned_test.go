@@ -17,7 +17,7 @@ import (
 )
 
 func TestDrawnOwnedSeedsWithKeepers(t *testing.T) {
-	trySeeds(t, Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}, 1, *seeds/6)
+	trySeeds(t, Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}, 401, *seeds/6) // in 402 the fleet's Grant becomes void
 }
 
 func TestDrawnOwnedSeeds(t *testing.T) {

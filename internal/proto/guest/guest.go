@@ -108,7 +108,10 @@ func (g *Guest) stop(e *errand) {
 
 // Deadline returns when one of the three ticks is next due.
 func (g *Guest) Deadline() mono.Time {
-	due := min(g.subscriptionDeadline(), g.storeKeptAt(), g.owedDeadline())
+	due := g.owedDeadline()
+	if g.member.Visitor() != nil { // the other two are ticked only then
+		due = min(due, g.subscriptionDeadline(), g.storeKeptAt())
+	}
 	for _, e := range g.errands {
 		due = min(due, e.Deadline())
 	}
