@@ -251,3 +251,11 @@ func (e *Exchange) Synced(upTo record.Tier) (heard bool) {
 	}
 	return heard
 }
+
+// Compares reports whether Synced covers a neighbour that passes a test.
+func (e *Exchange) Compares(test func(wire.Key) bool) bool {
+	return slices.ContainsFunc(e.admitted, func(p *mesh.Peer) bool {
+		l := e.links.At(p)
+		return l.theirs.Admits && l.echoed >= l.asked && test(p.Key)
+	})
+}
