@@ -67,8 +67,8 @@ func (c *Channel) trim() {
 // proveLog finds out and stores how far other members have the log, since this one may not trim its own bundles before.
 func (c *Channel) proveLog() {
 	t, now := &c.trimming, c.now()
-	asking := c.outbox.Last() != nil
-	if due := t.ProofDue(now, c.chain.At, asking) && !c.chain.Syncing(now); due || c.store.NeedsProof() {
+	asking, owed := c.outbox.Last() != nil, c.settings.Fleet.Packed && c.chain.At == mono.LongAgo && t.Proven() == 0
+	if due := t.ProofDue(now, c.chain.At, asking) && !c.chain.Syncing(now); due || owed || c.store.NeedsProof() {
 		end, heads := c.store.End().Index, c.store.DurableHeads()
 		pins := t.Prove(now, end, heads)
 		if pins == nil && due && asking {
@@ -87,6 +87,10 @@ func (c *Channel) proveLog() {
 	packing := now.Sub(c.chain.At) < history.PackingPause
 	if packing {
 		c.planUpkeep(history.PackingPause)
+	}
+	if packed := c.visitor != nil && (packing || t.Proving() != 0); packed != c.settings.Fleet.Packed {
+		c.settings.Fleet.Packed = packed
+		c.writer.StoreSettingsLater()
 	}
 	if t.Proven() > c.settings.Proven && (!packing || c.settings.RetainAge > 0 && now.Sub(t.storedAt) >= storeProofEvery) {
 		t.storedAt = now

@@ -103,6 +103,7 @@ func (n *Node) lostTouch(now mono.Time) {
 func (c *Channel) lostTouch(now mono.Time) {
 	if c.syncer.LostTouch(now); c.visitor != nil && c.Awake() {
 		c.visitor.LostTouch(now)
+		c.planner.Reset(now)
 	}
 	c.touch()
 }

@@ -47,7 +47,7 @@ func (c *Channel) redoSync() {
 func (c *Channel) upToDate() bool { return c.assuredByKeepers() || c.assuredByNeighbours() }
 
 func (c *Channel) assuredByKeepers() bool {
-	return c.visitor != nil && c.visitor.Current() && !c.choosingStart() && !c.rejudging() &&
+	return c.visitor != nil && c.visitor.Current() && !c.visitor.LacksUnkept() && !c.choosingStart() && !c.rejudging() &&
 		c.phase() == phaseLive && !c.freshness.pull.Slow(c.now()) && c.unhindered()
 }
 

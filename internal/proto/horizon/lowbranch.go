@@ -53,3 +53,20 @@ func (h *Horizon) ListFrom(now mono.Time, lead wire.ID, stride float64) uint64 {
 	}
 	return lead.Height - min(uint64(2*float64(h.low.count)*stride), lowDepth, lead.Height)
 }
+
+// Walk has bundles taken in turn. If any are named, it leaves out what fetching one at a time would not have asked for:
+// those under the horizon that are neither named nor cited by one that is parked.
+func (h *Horizon) Walk(bundles []*wire.Bundle, named []wire.ID, take func(*wire.Bundle)) {
+	wanted := map[wire.ID]bool{}
+	for _, b := range bundles {
+		low := len(named) > 0 && b.ID.Height < h.store.FetchFrom()
+		if low && !wanted[b.ID] && !h.graph.Awaits(b.ID) && !slices.Contains(named, b.ID) {
+			continue
+		}
+		if take(b); low && h.graph.Holds(b.ID) && !h.IgnoresCites(b) {
+			for _, id := range b.Parents {
+				wanted[id] = true
+			}
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Teller struct {
 	pause    time.Duration
 	// followAt is when a neighbour may next change the settings, so that none can keep the disk busy.
 	followAt mono.Time
+	// shared is the latest edition that any neighbour has had since the start.
+	shared uint64
 }
 
 // New returns a teller that has nothing to do.
@@ -76,6 +78,14 @@ func (t *Teller) Tell(now mono.Time) {
 		t.tellAt, t.pause = now, moveRetry
 		t.member.Touch()
 	}
+}
+
+// Unshared returns the edition of the move if no neighbour has had it, and otherwise 0.
+func (t *Teller) Unshared() uint64 {
+	if t.settings.Owned != nil || t.shared >= t.settings.Move.Edition {
+		return 0
+	}
+	return t.settings.Move.Edition
 }
 
 // Down forgets a neighbour.
@@ -108,7 +118,7 @@ func (t *Teller) Receive(now mono.Time, kind frame.Kind, from *mesh.Peer, r *wir
 		}
 	case frame.KindMoved:
 		if edition := r.Uvarint(); t.settings.Move.Edition != 0 {
-			*t.editions.At(from) = edition
+			*t.editions.At(from), t.shared = edition, max(t.shared, edition)
 		}
 	default:
 		return false
@@ -122,7 +132,7 @@ func (t *Teller) follow(now mono.Time, from *mesh.Peer, f frame.Move) {
 		t.followAt = now.Add(moveRetry)
 		_ = t.member.Move(frame.Move{Edition: min(f.Edition, t.latest()+editionLeap), List: f.List})
 	}
-	*t.editions.At(from) = f.Edition
+	*t.editions.At(from), t.shared = f.Edition, max(t.shared, f.Edition)
 	t.out.Send(now, from, terms(frame.KindMoved), frame.AppendMoved(nil, t.settings.Move.Edition))
 }
 

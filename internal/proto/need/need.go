@@ -30,6 +30,8 @@ const (
 	Leaver
 	// Pin is a receipt that retention waits for.
 	Pin
+	// Move is a change of introducers that no neighbour is known to have.
+	Move
 	kinds
 )
 
@@ -43,10 +45,12 @@ type rule struct {
 	lingers bool
 	// rationed is true if all the members of a channel may have it at once.
 	rationed bool
+	// once is true if a subject that has been met stays so, although its part forgets that at a restart.
+	once bool
 }
 
 var rules = [kinds]rule{
-	Own:         {presses: true},
+	Own:         {presses: true, lingers: true},
 	Stay:        {},
 	Summons:     {presses: true, lingers: true},
 	Gap:         {lingers: true},
@@ -58,6 +62,7 @@ var rules = [kinds]rule{
 	Untold:      {name: "untold", lingers: true},
 	Leaver:      {name: "leaver", lingers: true, rationed: true},
 	Pin:         {name: "pin", lingers: true},
+	Move:        {name: "move", lingers: true, once: true},
 }
 
 // List holds a member's open needs. The zero value is empty.

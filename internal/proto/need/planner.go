@@ -1,6 +1,7 @@
 package need
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,18 +19,18 @@ const (
 	attention = 20 * time.Second
 )
 
-// Member is what a Planner needs of its channel.
-type Member interface {
-	Wall() time.Time
-	// StoreTries has them written, for the next run's New.
-	StoreTries([]folder.Try)
+// Config is what a Planner works with.
+type Config struct {
+	// Settings has the tries, and Amend has a change of them written.
+	Settings *folder.Settings
+	Amend    func(change func(*folder.Settings))
+	Wall     func() time.Time
+	Rand     *rand.Rand
 }
 
 // Planner decides which needs a member pursues in the present wake.
 type Planner struct {
-	member Member
-	rand   *rand.Rand
-	tries  []folder.Try
+	config Config
 	wokeAt mono.Time
 	// lot is drawn in a wake that meets a ration, and is otherwise 0.
 	lot      uint64
@@ -46,12 +47,12 @@ type pursuit struct {
 }
 
 // New returns a planner that goes on from the stored tries.
-func New(now mono.Time, member Member, r *rand.Rand, stored []folder.Try) *Planner {
-	return &Planner{member: member, rand: r, tries: stored, wokeAt: now, due: mono.Never}
+func New(now mono.Time, config Config) *Planner {
+	return &Planner{config: config, wokeAt: now, due: mono.Never}
 }
 
 // Reset begins or ends a wake.
-func (p *Planner) Reset(now mono.Time) { *p = *New(now, p.member, p.rand, p.tries) }
+func (p *Planner) Reset(now mono.Time) { *p = *New(now, p.config) }
 
 // Attends reports whether a member that has links still needs Review. One that has long had them has made all its tries.
 func (p *Planner) Attends(now mono.Time) bool {
@@ -71,7 +72,7 @@ func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool
 	for kind, open := range list.open {
 		r, s := &rules[kind], &p.pursuits[kind]
 		if !open {
-			p.count(r, s)
+			p.count(r, s, r.once)
 			*s = pursuit{}
 			continue
 		}
@@ -86,7 +87,7 @@ func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool
 			s.countsAt, s.endsAt = now.Add(length*2/3), now.Add(length) // so it is on disk when the app stops
 		}
 		if links = true; now >= s.countsAt {
-			p.count(r, s)
+			p.count(r, s, false)
 		} else if r.name != "" {
 			p.due = min(p.due, s.countsAt)
 		}
@@ -99,39 +100,43 @@ func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool
 
 func (p *Planner) drawn(ration uint8) bool {
 	if ration > 0 && p.lot == 0 {
-		p.lot = p.rand.Uint64() | 1
+		p.lot = p.config.Rand.Uint64() | 1
 	}
 	return p.lot>>(64-min(ration, 32)) == 0
 }
 
 // last returns the stored try for a subject. One from the future shows that the clock was set back, and does not count.
 func (p *Planner) last(r *rule, subject uint64) (folder.Try, bool) {
-	at := slices.IndexFunc(p.tries, func(t folder.Try) bool { return t.Need == r.name && t.Subject == subject })
-	if at < 0 || p.tries[at].Last > p.member.Wall().Unix() {
+	tries := p.config.Settings.Fleet.Tries
+	at := slices.IndexFunc(tries, func(t folder.Try) bool { return t.Need == r.name && t.Subject == subject })
+	if at < 0 || tries[at].Last > p.config.Wall().Unix() {
 		return folder.Try{}, false
 	}
-	return p.tries[at], true
+	return tries[at], true
 }
 
 func (p *Planner) rests(r *rule, subject uint64) bool {
 	last, tried := p.last(r, subject)
-	return tried && p.member.Wall().Unix() < last.Next
+	return tried && p.config.Wall().Unix() < last.Next
 }
 
-// count stores a try, once.
-func (p *Planner) count(r *rule, s *pursuit) {
+// count stores a try, unless it has counted already. Final is true if none is to follow.
+func (p *Planner) count(r *rule, s *pursuit, final bool) {
 	if s.countsAt == 0 || r.name == "" {
 		return
 	}
-	wall := p.member.Wall().Unix()
+	wall := p.config.Wall().Unix()
 	try := folder.Try{Need: r.name, Subject: s.subject, First: wall, Last: wall}
 	if last, tried := p.last(r, s.subject); tried {
 		try.First = last.First
 	}
 	if age := min(wall-try.First, int64(2*longestRest/time.Second)); age >= int64(eager/time.Second) {
-		try.Next = wall + age/4 + p.rand.Int64N(age/2)
+		try.Next = wall + age/4 + p.config.Rand.Int64N(age/2)
 	}
-	s.countsAt = 0
-	p.tries = append(slices.DeleteFunc(slices.Clone(p.tries), func(t folder.Try) bool { return t.Need == r.name }), try)
-	p.member.StoreTries(p.tries)
+	if s.countsAt = 0; final {
+		try.Next = math.MaxInt64
+	}
+	p.config.Amend(func(s *folder.Settings) {
+		s.Fleet.Tries = append(slices.DeleteFunc(slices.Clone(s.Fleet.Tries), func(t folder.Try) bool { return t.Need == r.name }), try)
+	})
 }

@@ -24,6 +24,8 @@ type fetch struct {
 	named []wire.ID
 	// urgent is true if the visitor's app has called Sync.
 	urgent bool
+	// Of the named IDs under the height low, it asks for up to so many ancestors. No span reaches those, since most bundles there are history that it skips.
+	low, ancestors uint64
 }
 
 // The first byte of the answer.
@@ -43,7 +45,10 @@ func (f fetch) append(b []byte) []byte {
 	for _, have := range f.haves {
 		b = binary.BigEndian.AppendUint32(b, have)
 	}
-	return append(wire.AppendIDs(b, f.named), flag(f.urgent))
+	if b = append(wire.AppendIDs(b, f.named), flag(f.urgent)); f.ancestors > 0 {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, f.low), f.ancestors)
+	}
+	return b
 }
 
 func readFetch(r *wire.Reader) fetch {
@@ -51,7 +56,9 @@ func readFetch(r *wire.Reader) fetch {
 	for range r.Count(maxHaves) {
 		f.haves = append(f.haves, r.Uint32())
 	}
-	f.named, f.urgent = r.IDs(nil, maxNamed), r.Byte() == 1
+	if f.named, f.urgent = r.IDs(nil, maxNamed), r.Byte() == 1; r.Len() > 0 {
+		f.low, f.ancestors = r.Uvarint(), r.Uvarint()
+	}
 	return f
 }
 
@@ -82,8 +89,20 @@ func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 		p.add(log.Bundle(f.named[i]))
 		more = p.bytes >= bytes
 	}
+	f.addAncestors(&p, log, bytes)
 	if b = slices.Grow(b, p.bytes+4*len(p.bundles)+32); more {
 		return p.appendCompact(wire.AppendID(append(b, pagePart), next))
 	}
 	return p.appendCompact(append(b, pageWhole))
+}
+
+// addAncestors adds them as far as the page has room, each after a bundle that cites it.
+func (f fetch) addAncestors(p *page, log Log, bytes int) {
+	for i, left := 0, f.ancestors; i < len(p.bundles) && left > 0; i++ {
+		for _, id := range p.bundles[i].Parents {
+			if p.bundles[i].ID.Height < f.low && left > 0 && p.bytes < bytes && p.add(log.Bundle(id)) {
+				left--
+			}
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/link/linktest"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/causal"
@@ -268,6 +269,15 @@ func (n *node) Take(_ wire.Key, raws [][]byte, done func(mono.Time)) {
 	}
 	done(n.w.now)
 }
+
+func (n *node) TakeBranch(from wire.Key, raws [][]byte, _ []wire.ID, done func(mono.Time)) {
+	n.Take(from, raws, done)
+}
+
+func (n *node) OnDisk(id wire.ID) bool                    { return n.Has(id) }
+func (n *node) Passed() []wire.ID                         { return nil }
+func (n *node) Offered(wire.ID)                           {}
+func (n *node) WithFleet([]link.MemberID) []link.MemberID { return nil }
 
 func (n *node) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(mono.Time, bool)) {
 	if patient && n.hands {
