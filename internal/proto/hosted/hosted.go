@@ -16,6 +16,7 @@ import (
 	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/owned"
 	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/roll"
 	"kestrel.example/skein/internal/proto/visit"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
@@ -53,6 +54,7 @@ type Member interface {
 	// TakeDeposit and RefusesDeposit are those of a visit.Shelf.
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	RefusesDeposit() fleet.Refusal
+	Summoner
 }
 
 // Config is what a Channel works with.
@@ -67,6 +69,7 @@ type Config struct {
 	Commits *commits.Pipeline
 	Store   *store.Store
 	Guard   *owned.Guard
+	Roll    *roll.Keeper
 }
 
 // Channel is one that a keeper has.
@@ -79,6 +82,7 @@ type Channel struct {
 	growth flow.Meter
 	// recoverers holds the neighbours that last said that they are recovering.
 	recoverers []*mesh.Peer
+	summoning
 
 	pusher *push.Pusher // nil without a gateway
 	// filed is the size of the files of the subscriptions.
