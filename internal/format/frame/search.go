@@ -132,3 +132,24 @@ func ReadDisclaimers(r *wire.Reader, limit int) (all []Disclaimer) {
 	}
 	return all
 }
+
+// KindOwed is the sized frame that holds an Owed. It is only news, so a member that skips it does no harm.
+const KindOwed Kind = 164
+
+// MaxOwed bounds an Owed, so that it fits a packet.
+const MaxOwed = 32
+
+// Owed lists, in ascending order, IDs that its sender misses and that some member has gone past.
+type Owed []wire.ID
+
+// Append appends the frame.
+func (o Owed) Append(b []byte) []byte { return AppendSized(b, KindOwed, wire.AppendIDs(nil, o)) }
+
+// ParseOwed returns nil for a bad body.
+func ParseOwed(body []byte) Owed {
+	r := wire.NewReader(body)
+	if ids := r.IDs(nil, MaxOwed); r.Err() == nil {
+		return ids
+	}
+	return nil
+}

@@ -17,6 +17,8 @@ func (m *member) IsHole(wire.ID) bool { return false }
 
 func (a *actor) IsHole(wire.ID) bool { return false }
 
+func (a *actor) AuthorsBehind(wire.ID) int { return 1 }
+
 // Older keepers say Passed to phones too.
 func TestAKeepersPassedIsNoConsent(t *testing.T) {
 	p, reader := newPlay(t, []wire.ID{{Height: 5}}, frame.Passed, frame.Passed)
