@@ -10,8 +10,10 @@ type Features uint32
 const (
 	// DatedCuts is for a node that can give a newcomer the cut of what it had when that joined.
 	DatedCuts Features = 1 << 0
+	// OwedGaps is for a node that passes on news of messages that are parked behind a given-up one.
+	OwedGaps Features = 1 << 3
 	// Known holds all the features of this build.
-	Known = DatedCuts
+	Known = DatedCuts | OwedGaps
 )
 
 // Dialect is what a node can speak, or what both ends of a link can.
