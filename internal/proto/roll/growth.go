@@ -1,0 +1,27 @@
+package roll
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// elders is how many neighbours are asked when the roll has grown.
+const elders = 2
+
+// reviewGrowth asks the neighbours that have been on the roll for longest who has left. A member that sleeps through
+// farewells would otherwise fill its roll with leavers, and a crowd is never undone.
+func (k *Keeper) reviewGrowth(now mono.Time) {
+	staying, peers := len(k.Members)-k.count(hasLeft), k.member.Peers()
+	if k.fewest = min(k.fewest, staying); staying < k.fewest+reviewStep || k.missed < reviewStep {
+		return
+	}
+	asked := 0
+	for _, e := range k.Members {
+		if at := slices.IndexFunc(peers, func(p *mesh.Peer) bool { return idOf(p) == e.ID }); at >= 0 && asked < elders {
+			k.ask(now, k.neighbours.At(peers[at]))
+			k.fewest, asked = staying, asked+1
+		}
+	}
+}
