@@ -74,23 +74,35 @@ type fleetStatusCommand struct {
 	JSON bool `name:"json" help:"Print one JSON object, with each account's use, instead of a table."`
 }
 
-func (c *fleetStatusCommand) Run(ctx context.Context) error { return c.ask(ctx, seat.StatusRequest()) }
+func (c *fleetStatusCommand) Run(ctx context.Context) error {
+	_, err := c.ask(ctx, seat.StatusRequest())
+	return err
+}
 
 type fleetAcceptCommand struct{ fleetStatusCommand }
 
 func (c *fleetAcceptCommand) Run(ctx context.Context) error {
-	return c.ask(ctx, seat.AcceptLossRequest())
-}
-
-func (c *fleetStatusCommand) ask(ctx context.Context, request []byte) error {
-	key, list, err := c.load()
+	reports, err := c.ask(ctx, seat.AcceptLossRequest())
 	if err != nil {
 		return err
+	}
+	return operator.CheckAccepted(reports)
+}
+
+// ask sends all keepers a request, and prints their answers.
+func (c *fleetStatusCommand) ask(ctx context.Context, request []byte) ([]operator.Report, error) {
+	key, list, err := c.load()
+	if err != nil {
+		return nil, err
 	}
 	reports, err := operator.Ask(ctx, key, list.Keepers, request)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return reports, c.print(operator.InForce(list, reports), reports)
+}
+
+func (c *fleetStatusCommand) print(list *fleet.List, reports []operator.Report) error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{"list": list.Number, "policy": list.Policy, "keepers": reports})
 	}

@@ -134,7 +134,7 @@ func (f fleetFolder) pass(admission fleet.Admission) (fleet.Pass, error) {
 // fleetChange has the arguments of all commands that make a new list.
 type fleetChange struct {
 	fleetFolder
-	Force bool          `help:"Move seats although a keeper that they need is silent or still filling."`
+	Force bool          `help:"Make the change although a keeper that it needs is silent or still filling."`
 	Wait  time.Duration `default:"1h" placeholder:"DURATION" help:"Fail if the change has not ended in this time (default: ${default}). It goes on all the same."`
 }
 
@@ -160,6 +160,9 @@ func (c fleetChange) change(ctx context.Context, edit func(next *fleet.List) err
 		return err
 	}
 	if err := operator.CheckChange(ctx, key, present, next); err != nil && (!c.Force || !errors.Is(err, operator.ErrRisky)) {
+		if old, is := errors.AsType[*operator.OutdatedError](err); is {
+			return errors.Join(fmt.Errorf("%w: it takes theirs, so check the status and repeat the command", err), c.save(old.InForce))
+		}
 		return err
 	}
 	if err := c.save(next); err != nil {
@@ -167,7 +170,7 @@ func (c fleetChange) change(ctx context.Context, edit func(next *fleet.List) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Wait)
 	defer cancel()
-	var last string
+	last := "it is not in effect"
 	if err = operator.Publish(ctx, key, present, next, func(why string) {
 		if why != last {
 			fmt.Fprintln(os.Stderr, chat.Printable(why))

@@ -2,17 +2,23 @@
 package operator
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/dialin"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/visit"
 )
 
 // patience is how long a keeper has to answer.
@@ -24,6 +30,8 @@ type Report struct {
 	Addr netip.AddrPort `json:"addr"`
 	// Status is nil if it gave none.
 	Status *seat.Status `json:"status"`
+	// List is the one that it goes by. It is set whenever Status is.
+	List *fleet.List `json:"-"`
 }
 
 // Ask sends keepers one of package seat's requests, and returns a report for each, in order.
@@ -33,7 +41,7 @@ func Ask(ctx context.Context, operator ed25519.PrivateKey, keepers []fleet.Keepe
 		return nil, err
 	}
 	defer client.Close()
-	reports, waiting := make([]Report, len(keepers)), len(keepers)
+	reports, waiting := make([]Report, len(keepers)), 2*len(keepers)
 	for i, k := range keepers {
 		reports[i] = Report{Key: k.Key.String(), Addr: k.Addr}
 		client.Call(client.Now(), &session.Call{To: session.Server(k), Request: request, Done: func(_ mono.Time, answer []byte) {
@@ -41,9 +49,62 @@ func Ask(ctx context.Context, operator ed25519.PrivateKey, keepers []fleet.Keepe
 				reports[i].Status = nil
 			}
 		}})
+		visit.FetchList(client.Now(), client, k, func(_ mono.Time, list *fleet.List) { waiting, reports[i].List = waiting-1, list })
 	}
 	patient, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = client.Await(patient, func() bool { return waiting == 0 }) // the reports show who was silent
+	for i, r := range reports {
+		if r.Status == nil || r.List == nil || r.List.Fleet != wire.KeyOf(operator) {
+			reports[i].Status, reports[i].List = nil, nil
+		}
+	}
 	return reports, ctx.Err()
+}
+
+func (r Report) answered() bool { return r.Status != nil }
+
+// has reports whether the keeper goes by that very list. An old copy of the fleet's folder can sign another of its number.
+func (r Report) has(list *fleet.List) bool {
+	return r.answered() && r.Status.List == list.Number && bytes.Equal(r.List.Raw, list.Raw)
+}
+
+// InForce returns the latest of own and the keepers' lists. Of two with one number, it is that of more keepers.
+func InForce(own *fleet.List, reports []Report) *fleet.List {
+	holders := func(list *fleet.List) (count int) {
+		for _, r := range reports {
+			if r.has(list) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, r := range reports {
+		if r.answered() && cmp.Or(cmp.Compare(r.List.Number, own.Number), holders(r.List)-holders(own)) > 0 {
+			own = r.List
+		}
+	}
+	return own
+}
+
+// CheckAccepted takes the answers to an accept-loss, and reports why it has not had its whole effect.
+func CheckAccepted(reports []Report) error {
+	if !slices.ContainsFunc(reports, Report.answered) {
+		return errSilence
+	}
+	for _, r := range reports {
+		missed := func(by Report) bool { return by.answered() && slices.Contains(by.Status.Silent, r.Key) }
+		seated := func(by Report) bool {
+			return by.answered() && slices.ContainsFunc(by.List.Keepers, func(k fleet.Keeper) bool {
+				return k.Key.String() == r.Key && by.List.Load()[by.List.Index(k.Key)] > 0
+			})
+		}
+		switch {
+		case r.answered() && r.Status.Stuck > 0:
+			return fmt.Errorf("the keeper at %v is still stuck in %d seats", r.Addr, r.Status.Stuck)
+		case !r.answered() && slices.ContainsFunc(reports, seated) && !slices.ContainsFunc(reports, missed):
+			return fmt.Errorf("the keeper at %v has not answered, and no other has missed it for 5 s", r.Addr)
+		}
+	}
+	return nil
 }

@@ -18,36 +18,78 @@ const askEvery = 250 * time.Millisecond
 // ErrRisky means that a change could leave a shard with fewer than two whole disks.
 var ErrRisky = errors.New("the change is not safe now")
 
-// CheckChange reports why the fleet should not go from one list to the next. Each shard in which a seat moves needs the newcomer
-// running, and the two that stay running and filled.
+var errSilence = errors.New("no keeper answers")
+
+// OutdatedError means that the operator's list is not the one that the keepers go by.
+type OutdatedError struct{ InForce *fleet.List }
+
+func (e *OutdatedError) Error() string {
+	return fmt.Sprintf("the keepers have a list %d that this copy of the fleet's folder lacked, so it is an old one", e.InForce.Number)
+}
+
+// CheckChange reports why the fleet should not go from one list to the next. Two keepers of a shard must show that the
+// present list is the latest. A keeper that is new at its address must run there, and where a seat moves, the two that
+// stay must be running and filled. No keeper goes while another may be copying from it.
 func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List) error {
 	reports, err := Ask(ctx, operator, next.Keepers, seat.StatusRequest())
 	if err != nil {
 		return err
 	}
-	for _, r := range reports {
-		if r.Status != nil && r.Status.List > present.Number {
-			return fmt.Errorf("the keeper at %v has list %d, so this copy of the fleet's folder, with list %d, is an old one", r.Addr, r.Status.List, present.Number)
-		}
+	if list := InForce(present, reports); list != present {
+		return &OutdatedError{list}
 	}
+	if !slices.ContainsFunc(reports, Report.answered) {
+		return errSilence
+	}
+	needed, sources := needs(present, next), map[int]bool{}
 	for _, seats := range next.Shards {
-		if !slices.ContainsFunc(seats[:], func(s fleet.Seat) bool { return s.Since == next.Number }) {
-			continue
-		}
-		for _, s := range seats {
-			switch r := reports[s.Keeper]; {
-			case r.Status == nil:
-				return fmt.Errorf("%w: no keeper of this fleet with the key %s answers at %v (a new one listens on port 7500 unless it has --listen)", ErrRisky, r.Key, r.Addr)
-			case s.Since < next.Number && (r.Status.List < present.Number || r.Status.Unfilled > 0):
-				return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
+		if slices.ContainsFunc(seats[:], func(s fleet.Seat) bool { return s.Since == next.Number }) {
+			for _, s := range seats {
+				sources[s.Keeper] = sources[s.Keeper] || s.Since < next.Number
 			}
 		}
+	}
+	for i, r := range reports {
+		source := sources[i] || len(next.Keepers) < len(present.Keepers) && next.Load()[i] > 0
+		switch {
+		case !r.answered() && (needed[i] || source):
+			return fmt.Errorf("%w: no keeper of this fleet with the key %s answers at %v (a new one listens on port 7500 unless it has --listen)", ErrRisky, r.Key, r.Addr)
+		case source && (!r.has(present) || r.Status.Unfilled > 0):
+			return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
+		}
+	}
+	if heardShards(next, reports) == 0 {
+		return fmt.Errorf("%w: too few keepers answer to show that list %d is the latest", ErrRisky, present.Number)
 	}
 	return nil
 }
 
+// needs returns the keepers to which the next list gives a seat or an address.
+func needs(present, next *fleet.List) map[int]bool {
+	needed := map[int]bool{}
+	for i, k := range next.Keepers {
+		needed[i] = !slices.Contains(present.Keepers, k)
+	}
+	for _, seats := range next.Shards {
+		for _, s := range seats {
+			needed[s.Keeper] = needed[s.Keeper] || s.Since == next.Number
+		}
+	}
+	return needed
+}
+
+// heardShards counts those of which at most one keeper is silent.
+func heardShards(list *fleet.List, reports []Report) (count int) {
+	for _, seats := range list.Shards {
+		if len(slices.DeleteFunc(seats[:], func(s fleet.Seat) bool { return reports[s.Keeper].answered() })) <= 1 {
+			count++
+		}
+	}
+	return count
+}
+
 // Publish gives the next list to all keepers, and waits until it has taken effect. It tells progress what it is waiting for.
-// It waits for no silent keeper whose seats stay as they are: that one gets the list from the others.
+// One keeper of each shard may be silent, if its seats and its address stay as they are: it gets the list from the others.
 func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List, progress func(string)) error {
 	gone := slices.DeleteFunc(slices.Clone(present.Keepers), func(k fleet.Keeper) bool { return next.Index(k.Key) >= 0 })
 	for round := 0; ; round, gone = round+1, nil {
@@ -55,7 +97,10 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 		if err != nil {
 			return err
 		}
-		why := unsettled(next, reports[:len(next.Keepers)])
+		if list := InForce(next, reports); list != next {
+			return &OutdatedError{list}
+		}
+		why := unsettled(present, next, reports[:len(next.Keepers)])
 		if why == "" {
 			return nil
 		}
@@ -66,28 +111,23 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 	}
 }
 
-func unsettled(list *fleet.List, reports []Report) string {
-	gains, load := map[int]bool{}, list.Load()
-	for _, seats := range list.Shards {
-		for _, s := range seats {
-			gains[s.Keeper] = gains[s.Keeper] || s.Since == list.Number
-		}
-	}
-	why := "no keeper answers"
+func unsettled(present, next *fleet.List, reports []Report) string {
+	needed, load := needs(present, next), next.Load()
 	for i, r := range reports {
 		switch s := r.Status; {
-		case s == nil && !gains[i]:
-		case s == nil || s.List < list.Number:
+		case !r.answered() && !needed[i]:
+		case !r.has(next):
 			return fmt.Sprintf("%v has yet to take the list", r.Addr)
-		case gains[i] && s.Unfilled > 0:
+		case s.Unfilled > 0:
 			return fmt.Sprintf("%v is %s", r.Addr, Describe(s))
 		case load[i] == 0 && s.Channels > 0:
 			return fmt.Sprintf("%v is handing on %d channels", r.Addr, s.Channels)
-		default:
-			why = ""
 		}
 	}
-	return why
+	if unheard := fleet.Shards - heardShards(next, reports); unheard > 0 {
+		return fmt.Sprintf("two keepers are silent in %d shards", unheard)
+	}
+	return ""
 }
 
 // Describe sums up a keeper's status, which may be nil, in a few words.

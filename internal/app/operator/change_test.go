@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/proto/seat"
 )
 
 // site is a keeper's folder and socket.
@@ -66,5 +68,108 @@ func TestKeptMessageOutlastsTheReplacementOfEveryKeeper(t *testing.T) {
 	Must(bob.SyncBy(ctx, skein.ByKeepers))
 	if m, err := bob.Message(id); err != nil || string(m.Payload) != "hello" {
 		t.Errorf("%q, %v", m.Payload, err)
+	}
+}
+
+// running is a fleet of three whose seats are filled.
+type running struct {
+	key     ed25519.PrivateKey
+	list    *fleet.List
+	keepers []*skein.Keeper
+}
+
+func startFleet(t *testing.T) running {
+	sites := []site{newSite(t), newSite(t), newSite(t)}
+	f := running{key: ed25519.NewKeyFromSeed(make([]byte, 32)), list: fleet.Found([]fleet.Keeper{sites[0].Keeper, sites[1].Keeper, sites[2].Keeper})}
+	Check(f.list.Sign(f.key))
+	for _, s := range sites {
+		f.keepers = append(f.keepers, s.start(t, f.list))
+	}
+	Check(Publish(Context(t), f.key, f.list, f.list, func(string) {}))
+	return f
+}
+
+func (f running) next(edit func(*fleet.List)) *fleet.List {
+	next := f.list.Next()
+	edit(next)
+	Check(next.Sign(f.key))
+	return next
+}
+
+// wantNoEffect checks that a change is refused, and is not called in effect if it is forced.
+func (f running) wantNoEffect(t *testing.T, next *fleet.List) {
+	t.Helper()
+	if CheckChange(Context(t), f.key, f.list, next) == nil {
+		t.Error("the change is allowed")
+	}
+	ctx, cancel := context.WithTimeout(Context(t), 3*patience)
+	defer cancel()
+	if Publish(ctx, f.key, f.list, next, func(string) {}) == nil {
+		t.Error("the change is called in effect")
+	}
+}
+
+func revoking(account string) func(*fleet.List) {
+	return func(l *fleet.List) { l.Policy.Revoked = append(l.Policy.Revoked, account) }
+}
+
+func TestASecondListOfOneNumberIsNotInEffect(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	inForce, other := f.next(revoking("a")), f.next(revoking("b"))
+	Check(Publish(Context(t), f.key, f.list, inForce, func(string) {}))
+	f.wantNoEffect(t, other)
+	f.list = other
+	if err := CheckChange(Context(t), f.key, other, f.next(revoking("c"))); err == nil || errors.Is(err, ErrRisky) {
+		t.Errorf("a change that builds on it gives %v", err)
+	}
+}
+
+func TestAMoveToASilentAddressIsNotInEffect(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.wantNoEffect(t, f.next(func(l *fleet.List) { l.Keepers[0].Addr = newSite(t).Addr }))
+}
+
+func TestAChangeThatOneKeeperHearsIsNotInEffect(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	Check(errors.Join(f.keepers[0].Close(), f.keepers[1].Close()))
+	f.wantNoEffect(t, f.next(revoking("a")))
+}
+
+func TestAChangeWaitsForTheSeatsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	next := f.next(revoking("a"))
+	Check(Publish(Context(t), f.key, f.list, next, func(string) {}))
+	reports := make([]Report, 3)
+	for i := range reports {
+		reports[i] = Report{Status: &seat.Status{List: next.Number, Unfilled: i % 2, Filling: i % 2}, List: next}
+	}
+	if unsettled(f.list, next, reports) == "" {
+		t.Error("it is in effect while a seat is unfilled")
+	}
+}
+
+func TestALossIsAcceptedOnlyByAllKeepersThatRun(t *testing.T) {
+	list := fleet.Found([]fleet.Keeper{{Key: wire.Key{1}}, {Key: wire.Key{2}}, {Key: wire.Key{3}}})
+	third := list.Keepers[2].Key.String()
+	for name, c := range map[string]struct {
+		statuses [3]*seat.Status
+		accepted bool
+	}{
+		"nobody answers":       {},
+		"one is still stuck":   {statuses: [3]*seat.Status{{}, {}, {Stuck: 1}}},
+		"one has not heard it": {statuses: [3]*seat.Status{{}, {}, nil}},
+		"one is down":          {[3]*seat.Status{{Silent: []string{third}}, {}, nil}, true},
+	} {
+		var reports []Report
+		for i, k := range list.Keepers {
+			reports = append(reports, Report{Key: k.Key.String(), Status: c.statuses[i], List: list})
+		}
+		if err := CheckAccepted(reports); (err == nil) != c.accepted {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
