@@ -19,7 +19,14 @@ const recordFile = "seats"
 var errNoList = errors.New("the folder has no list of keepers, so one must be given")
 
 // Found marks a folder as made together with its key: see [seat.Founder].
-func Found(fsys disk.FS) error { return save(fsys, seat.Founder()) }
+func Found(fsys disk.FS) error { return FoundAt(fsys, 0) }
+
+// FoundAt is Found for a folder with that Birth, so that a copy of it is known for one.
+func FoundAt(fsys disk.FS, birth int64) error {
+	r := seat.Founder()
+	r.Birth = birth
+	return save(fsys, r)
+}
 
 // Listed returns the list that Start would go by. It writes nothing.
 func Listed(fsys disk.FS, given *fleet.List) (*fleet.List, error) {
