@@ -30,6 +30,11 @@ type Seats interface {
 	List() *fleet.List
 	// Acts reports whether no sibling in an earlier seat is alive.
 	Acts(id wire.ChannelID) bool
+	// Informed is [seat.Seats.Informed], and ListHolds [seat.Seats.ListHolds].
+	Informed(id wire.ChannelID) bool
+	ListHolds(id wire.ChannelID) bool
+	// Stored says that more of the channel's annex is on disk.
+	Stored(id wire.ChannelID)
 }
 
 // Member is the keeper as a member of the channel.

@@ -28,6 +28,8 @@ func (p pushed) Heads() []wire.ID    { return p.config.Store.DurableHeads() }
 func (p pushed) Had(id wire.ID) bool { return p.config.Store.Had(id) }
 func (p pushed) Touch()              { p.member.Touch() }
 
+func (p pushed) Informed() bool { return p.config.Seats.Informed(p.config.ID) }
+
 func (p pushed) Serves(device wire.Key) bool { return p.config.Guard.MayServe(device) }
 
 func (p pushed) Knows(device wire.Key) bool { return !p.config.Guard.AwaitsPass(device) }
@@ -77,7 +79,9 @@ func (p pushed) Save(rows [][]byte, anew bool, done func(mono.Time, error)) {
 			return err
 		}
 		return &commits.Task{Run: run, Finish: func(err error) {
-			p.filed = file.Size
+			if p.filed = file.Size; err == nil && !p.closed {
+				p.config.Seats.Stored(p.config.ID)
+			}
 			done(p.member.Now(), err)
 		}}
 	})

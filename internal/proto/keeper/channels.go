@@ -6,6 +6,7 @@ import (
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/annex"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -14,70 +15,17 @@ type kept struct {
 	// Channel is nil while its files are being made.
 	*engine.Channel
 	tenant
-	// spare is what its ticket's spare token admits, or nil.
-	spare *fleet.Admission
+	wallet
+	annex annex.Annex
+	owned bool
+	bars  bars
 	// entries is the length of its log when last seen.
 	entries uint64
 }
 
-// AdmitTicket implements engine.Keeper. A channel that is kept moves to another token only once its own takes no more.
-// Otherwise any member could stop it, with a token that is nearly used up.
-func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
-	id, policy := ticket.Secret.Channel(), k.List().Policy
-	if _, _, refusal := k.Seat(id); refusal != 0 && refusal != fleet.NoTicket {
-		return refusal
-	}
-	admission, refusal := k.quotas.admits(policy, ticket.Token, k.config.Wall())
-	switch c := k.channels[id]; {
-	case refusal == 0 && c == nil:
-		ticket.Spare = nil // it may have expired
-		k.open(ticket, admission)
-		return fleet.Opening
-	case refusal == 0:
-		k.setSpare(c, ticket.Token, admission)
-	case c == nil || k.RefusesDeposit(c.Channel) != 0:
-		return refusal
-	}
-	return 0
-}
-
-func (k *Keeper) setSpare(c *kept, token fleet.Token, admission *fleet.Admission) {
-	if admission == c.admission || admission == c.spare {
-		return
-	}
-	c.spare = admission
-	k.amendTicket(c, func(t *fleet.Ticket) { t.Spare = token })
-}
-
-func (k *Keeper) amendTicket(c *kept, change func(*fleet.Ticket)) {
-	settings := c.Settings()
-	ticket, _ := fleet.ParseTicket(settings.Ticket) // opening the channel has checked it
-	change(&ticket)
-	if settings.Ticket = ticket.Append(nil); len(settings.Ticket) <= fleet.MaxTicket {
-		k.node.Join(k.node.Now(), settings, func(*engine.Channel, error) {})
-	}
-}
-
-// RefusesDeposit implements engine.Keeper.
-func (k *Keeper) RefusesDeposit(channel *engine.Channel) fleet.Refusal {
-	c, policy := k.channels[channel.ID()], k.List().Policy
-	if c.spare != nil && k.quotas.refuses(policy, c.tenant) != 0 && k.quotas.refusesAnother(policy, c.spare) == 0 {
-		k.quotas.leave(c.tenant)
-		c.tenant, c.spare = k.quotas.enter(c.spare), nil
-		k.quotas.resize(&c.tenant, c.DiskBytes())
-		k.amendTicket(c, func(t *fleet.Ticket) {
-			if len(t.Spare) > 0 {
-				t.Token, t.Spare = t.Spare, nil
-			}
-		})
-	}
-	return k.quotas.refuses(policy, c.tenant)
-}
-
-func (k *Keeper) open(ticket fleet.Ticket, admission *fleet.Admission) {
-	id, c := ticket.Secret.Channel(), &kept{tenant: k.quotas.enter(admission)}
+func (k *Keeper) open(ticket fleet.Ticket, p *pass) {
+	id, c := ticket.Secret.Channel(), &kept{tenant: k.quotas.enter(p)}
 	k.channels[id] = c
-	c.spare, _ = k.quotas.open(ticket.Spare)
 	ticket.Secret = ticket.Secret.Link()
 	settings := engine.Settings{Secret: ticket.Secret, Ticket: ticket.Append(nil), Invited: true}
 	if ticket.Secret.Traits()&wire.Owned != 0 {
@@ -95,6 +43,11 @@ func (k *Keeper) open(ticket fleet.Ticket, admission *fleet.Admission) {
 }
 
 func (k *Keeper) opened(now mono.Time, c *kept) {
+	settings := c.Settings()
+	ticket, _ := fleet.ParseTicket(settings.Ticket) // admitting the channel has checked it
+	c.passes = best(k.List().Policy, append(k.quotas.openAll(ticket.Token, ticket.Spare), k.quotas.openAll(settings.Spares...)...))
+	c.annex, c.owned = append(annex.Annex{passesPart{&c.wallet, k, c}}, c.Hosted().Parts()...), settings.Owned != nil
+	k.review(now, c)
 	k.follow(now, c)
 	k.grown(now, c)
 	k.unlinked, k.seekAt = append(k.unlinked, c), max(k.seekAt, now)

@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/annex"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/seat"
 )
@@ -37,12 +38,28 @@ func (h *host) Has(channel wire.ChannelID, id wire.ID) bool { return h.channels[
 // Open goes by no limit, since the sibling may have given receipts in the channel.
 func (h *host) Open(raw []byte) {
 	ticket, err := fleet.ParseTicket(raw)
-	if id := ticket.Secret.Channel(); err != nil || h.channels[id] != nil || !h.seats.Seated(id) {
+	if err != nil || !h.seats.Seated(ticket.Secret.Channel()) {
 		return
 	}
-	if admission, err := h.quotas.open(ticket.Token); err == nil {
-		(*Keeper)(h).open(ticket, admission)
+	if c := h.channels[ticket.Secret.Channel()]; c == nil {
+		if p, err := h.quotas.open(ticket.Token); err == nil {
+			(*Keeper)(h).open(ticket, p)
+		}
+	} else if c.Channel != nil {
+		(*Keeper)(h).addPasses(c, ticket.Token, ticket.Spare)
 	}
+}
+
+func (h *host) Annex(id wire.ChannelID) annex.Annex { return h.channels[id].annex }
+
+// AskRecords also links to a sibling whose answer is not whole, since a long record may keep it from ever being so.
+func (h *host) AskRecords(id wire.ChannelID, from fleet.Keeper, done func(whole bool)) (cancel func()) {
+	c := h.channels[id]
+	return c.Hosted().AskRecords(from, func(whole bool) {
+		if done(whole); !whole && !c.bars.links {
+			c.FetchFrom(from, nil)
+		}
+	})
 }
 
 func (h *host) Want(id wire.ChannelID, heads []wire.ID) seat.Want {
@@ -91,7 +108,7 @@ func (h *host) Take(id wire.ChannelID, from wire.Key, bundles [][]byte, expired 
 
 // Fetch passes a missing ID that a linked sibling has delivered the heads without.
 func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
-	if c := h.channels[id]; c.FetchFrom(from, heads) {
+	if c := h.channels[id]; !c.bars.links && c.FetchFrom(from, heads) {
 		c.PassMissing(func(waiting []*wire.Bundle) bool {
 			return slices.ContainsFunc(waiting, func(b *wire.Bundle) bool { return slices.Contains(heads, b.ID) })
 		})

@@ -116,6 +116,10 @@ func (p *Pusher) decide(now mono.Time, own int, acts bool, end uint64) bool {
 		p.laggingSince = mono.Never
 		return false
 	}
+	if p.barred(now) {
+		p.laggingSince = mono.Never
+		return true
+	}
 	if at := p.sweptAt.Add(sweepGap); now < at {
 		p.tickBy(at)
 		return false
@@ -206,13 +210,8 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64, then stage) {
 	}
 	p.siblings[seat].alike = false
 	p.ask(now, seat, question, func(now mono.Time, r *wire.Reader) {
-		next, wall := r.Uvarint(), p.channel.Wall()
-		for r.Len() > 0 {
-			if s := readSubscription(r); r.Err() == nil && !s.expired(wall) && len(p.table.rows) < 2*maxSubscribers {
-				p.take(now, s, maxSkew)
-			}
-		}
-		if p.save(); next > from {
+		next := r.Uvarint()
+		if p.TakeRows(now, r.Bytes(r.Len())); next > from {
 			p.askRows(now, seat, next, then)
 		} else {
 			p.informed, p.siblings[seat].copied, p.siblings[seat].stage = true, true, then
@@ -235,7 +234,7 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	switch _, acts := p.channel.Seat(); {
 	case slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
 		at = lacking
-	case !alike || p.partial || p.pause >= stepIn: // the gateway may be out of only this keeper's reach
+	case !alike || p.partial || !p.channel.Informed() || p.pause >= stepIn: // the gateway may be out of only this keeper's reach
 	case done && p.pending == 0:
 		at = pushed
 	case done || acts:

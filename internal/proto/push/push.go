@@ -92,6 +92,8 @@ type Channel interface {
 	// Serves is false for a key that is banned, or whose join the keeper has yet to get. Knows is false for the latter.
 	Serves(device wire.Key) bool
 	Knows(device wire.Key) bool
+	// Informed is false while the keeper may lack a ban, a redaction or a subscription's end that its siblings have.
+	Informed() bool
 	// Seat returns this keeper's seat, or -1, and whether it is the first that is alive.
 	Seat() (seat int, acts bool)
 	// Ask calls the keeper in another seat, which answers by Pusher.Confer. Done gets nil if it refuses.
@@ -122,6 +124,8 @@ type saving struct {
 	// filed counts the rows in the file, or is -1 if that is to be written anew.
 	filed   int
 	writing bool
+	// retryAt is when a write that has failed is tried again.
+	retryAt mono.Time
 }
 
 // New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
@@ -150,8 +154,22 @@ func (p *Pusher) wake(now mono.Time) {
 // Tick does what is due. It must also follow each commit.
 func (p *Pusher) Tick(now mono.Time) {
 	p.due = mono.Never
+	if now >= p.retryAt {
+		p.save()
+	} else {
+		p.tickBy(p.retryAt)
+	}
 	p.tickConference(now)
 	p.tickSweep(now)
+}
+
+// barred reports whether no push may be made for now. The pusher then looks again soon.
+func (p *Pusher) barred(now mono.Time) bool {
+	barred := !p.channel.Informed()
+	if barred {
+		p.tickBy(now.Add(barredCheck))
+	}
+	return barred
 }
 
 // Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
@@ -179,8 +197,12 @@ func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done 
 	}
 }
 
-// maxSkew is by how much a subscription's date may lag behind a keeper's clock.
-const maxSkew = time.Minute
+const (
+	// maxSkew is by how much a subscription's date may lag behind a keeper's clock.
+	maxSkew = time.Minute
+	// barredCheck is how often a keeper that may not push looks whether it may, and saveRetry how soon it repeats a failed write.
+	barredCheck, saveRetry = 250 * time.Millisecond, time.Second
+)
 
 // take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.
 func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
@@ -210,14 +232,17 @@ func (p *Pusher) save() {
 		}
 	}
 	p.saving = saving{filed: p.filed + len(rows), writing: true}
-	p.channel.Save(rows, anew, func(_ mono.Time, err error) {
+	p.channel.Save(rows, anew, func(now mono.Time, err error) {
 		var refusal fleet.Refusal
 		if p.writing = false; err != nil {
-			refusal, p.filed = fleet.Broken, -1
+			refusal, p.filed, p.unsaved, p.retryAt = fleet.Broken, -1, rows, now.Add(saveRetry)
+			p.wake(now)
 		}
 		for _, done := range waiting {
 			done(refusal)
 		}
-		p.save()
+		if err == nil {
+			p.save()
+		}
 	})
 }

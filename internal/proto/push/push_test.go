@@ -18,6 +18,7 @@ type refusing struct {
 	knows bool
 }
 
+func (refusing) Informed() bool           { return true }
 func (refusing) ID() wire.ChannelID       { return wire.ChannelID{} }
 func (refusing) Wall() time.Time          { return time.UnixMilli(1) }
 func (refusing) End() uint64              { return 1 }

@@ -163,7 +163,7 @@ func (p *Pusher) takeOver(now mono.Time) {
 	if now >= p.standbyUntil {
 		return
 	}
-	if _, acts := p.channel.Seat(); !acts || p.covered < p.channel.End() {
+	if _, acts := p.channel.Seat(); !acts || p.covered < p.channel.End() || !p.channel.Informed() {
 		p.tickBy(now.Add(standbyCheck))
 		return
 	}
@@ -184,7 +184,7 @@ func (p *Pusher) tickSweep(now mono.Time) {
 	}
 	if len(p.queue) > 0 && now < p.resumeAt {
 		p.tickBy(p.resumeAt)
-	} else if len(p.queue) > 0 && !p.inLine {
+	} else if len(p.queue) > 0 && !p.inLine && !p.barred(now) {
 		p.inLine, p.sender.line = true, append(p.sender.line, p)
 	}
 	if p.inLine {
@@ -286,7 +286,11 @@ func (s *Sender) pump(now mono.Time) mono.Time {
 			return s.bucket.Refilled(now, limit)
 		}
 		p := s.line[0]
-		s.line = s.line[1:]
+		if s.line = s.line[1:]; p.barred(now) {
+			p.inLine = false
+			p.channel.Touch()
+			continue
+		}
 		if len(p.queue) > 0 && now >= p.resumeAt && p.postNext() {
 			s.bucket.Spend(now, limit, 1)
 		}

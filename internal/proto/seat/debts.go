@@ -50,13 +50,16 @@ type ledger struct {
 	wants []Want
 }
 
-// Changed says that a channel has opened, or has more on disk. It must precede any receipt for that.
+// Changed says that a channel has opened, or has more of its log or its annex on disk. It must precede any receipt for that.
 func (s *Seats) Changed(now mono.Time, channel wire.ChannelID) {
 	s.feed.touch(channel)
 	if sh := &s.shards[fleet.ShardOf(channel)]; sh.stage != unseated {
 		for _, p := range sh.siblings {
 			if d := p.debts[channel]; d != nil {
 				s.pay(now, p, d)
+			}
+			if c := p.comparisons[channel]; c != nil {
+				s.settle(now, p, c)
 			}
 		}
 	}
@@ -71,6 +74,16 @@ func (s *Seats) Closed(now mono.Time, channel wire.ChannelID) {
 
 func (s *Seats) lacks(channel wire.ChannelID, heads []wire.ID) bool {
 	return !s.feed.has(channel) || slices.ContainsFunc(heads, func(id wire.ID) bool { return !s.host.Has(channel, id) })
+}
+
+// bars reports whether what a keeper now tells of a shard must be copied before this one counts there.
+func (s *Seats) bars(p *peer, i fleet.Shard) bool {
+	return s.shards[i].stage == comparing && p.shared.has(i)
+}
+
+// shares reports whether a channel is open here, and another keeper has a seat for it.
+func (s *Seats) shares(p *peer, channel wire.ChannelID) bool {
+	return p.seats.has(fleet.ShardOf(channel)) && s.feed.has(channel)
 }
 
 // owe takes an entry of a sibling's feed.
@@ -88,7 +101,7 @@ func (s *Seats) owe(now mono.Time, p *peer, e entry) {
 		p.debts[e.channel], p.queue = d, append(p.queue, d)
 		p.owing[i]++
 	}
-	if d.later = e.heads; s.shards[i].stage == comparing && p.shared.has(i) {
+	if d.later = e.heads; s.bars(p, i) {
 		if !d.bars {
 			p.barring[i]++
 			d.bars, d.chaseAt = true, now
@@ -119,6 +132,7 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 func (s *Seats) unpack(p *peer, got parcel) {
 	if len(got.ticket) > 0 {
 		s.host.Open(got.ticket)
+		s.askRecords(p, got.channel)
 	} else if d := p.debts[got.channel]; d != nil && s.feed.has(got.channel) {
 		d.tries++
 		// A gap under the heads is left to the channel's own search.
@@ -131,7 +145,7 @@ func (s *Seats) pack(p *peer, wants []Want) (parcels []parcel) {
 	room := parcelsBytes
 	for _, w := range wants {
 		switch {
-		case !p.seats.has(fleet.ShardOf(w.Channel)) || !s.feed.has(w.Channel) || room <= 0:
+		case !s.shares(p, w.Channel) || room <= 0:
 			continue
 		case len(w.IDs) == 0:
 			parcels = append(parcels, parcel{channel: w.Channel, ticket: s.host.Ticket(w.Channel)})

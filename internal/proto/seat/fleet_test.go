@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/annex"
 )
 
 var operator = ed25519.NewKeyFromSeed(make([]byte, 32))
@@ -180,6 +181,10 @@ func (k *keeper) Has(c wire.ChannelID, id wire.ID) bool {
 func (k *keeper) Listed()                  {}
 func (k *keeper) Release(c wire.ChannelID) { k.released = append(k.released, c) }
 func (k *keeper) Usage() Usage             { return Usage{} }
+
+func (k *keeper) Annex(wire.ChannelID) annex.Annex { return nil }
+
+func (k *keeper) AskRecords(wire.ChannelID, fleet.Keeper, func(bool)) func() { return nil }
 
 func (k *keeper) view(channel wire.ChannelID) fleet.View {
 	if k.seats == nil {

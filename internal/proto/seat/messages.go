@@ -19,13 +19,36 @@ const (
 
 // poll asks a keeper what is new. Like a report, it may be followed by later fields.
 //
-//	0x40 | list's number | generation | cursor | count, { channel[16], height, count, IDs }
+//	0x40 | list's number | generation | cursor | count, { channel[16], height, count, IDs } | questions
+//	questions   count, { channel[16], length, a question about its annex }
 //	generation  count | salt[8]
 type poll struct {
 	list       uint64
 	generation Generation
 	cursor     uint64
 	wants      []Want
+	questions  []annexed
+}
+
+// annexed is a question or an answer of package annex.
+type annexed struct {
+	channel wire.ChannelID
+	body    []byte
+}
+
+func appendAnnexed(b []byte, list []annexed) []byte {
+	b = appendCount(b, list)
+	for _, a := range list {
+		b = appendSized(append(b, a.channel[:]...), a.body)
+	}
+	return b
+}
+
+func readAnnexed(r *wire.Reader) (list []annexed) {
+	for range r.Count(chasedAtOnce) {
+		list = append(list, annexed{readChannel(r), r.Sized()})
+	}
+	return list
 }
 
 func (q poll) append() []byte {
@@ -34,7 +57,7 @@ func (q poll) append() []byte {
 	for _, w := range q.wants {
 		b = wire.AppendIDs(binary.AppendUvarint(append(b, w.Channel[:]...), w.Above), w.IDs)
 	}
-	return b
+	return appendAnnexed(b, q.questions)
 }
 
 func readPoll(r *wire.Reader) poll {
@@ -42,14 +65,19 @@ func readPoll(r *wire.Reader) poll {
 	for range r.Count(chasedAtOnce) {
 		q.wants = append(q.wants, Want{readChannel(r), r.Uvarint(), readIDs(r)})
 	}
+	if r.Len() > 0 {
+		q.questions = readAnnexed(r)
+	}
 	return q
 }
 
 // report answers a poll. If the two have different lists, it holds only the number, and the list if that is the newer.
+// The first release leaves out the last line, and a poll's questions.
 //
 //	list's number | length, list | count, { generation, silent[1] } | whole[8] | ready[8] | covers[8]
 //	              | cursor | ended[1] | count, { channel[16], count, heads }
-//	              | count, { channel[16], length, ticket, count, { length, bundle } }
+//	              | count, { channel[16], length, ticket, count, { length, bundle }, count, expired IDs }
+//	              | abreast[8] | unused[1] | for each channel with heads above: its annex's digest[8] | answers, laid out like questions
 type report struct {
 	list  uint64
 	newer []byte
@@ -60,6 +88,7 @@ type report struct {
 	ended   bool
 	entries []entry
 	parcels []parcel
+	answers []annexed
 }
 
 // parcel answers a Want.
@@ -84,12 +113,18 @@ type rumour struct {
 	silent     bool
 }
 
-// standing holds the shards in which a keeper's disk is whole, in which it is ready, and in which it covers for the third.
-type standing struct{ whole, ready, covers shardSet }
+// standing holds the shards in which a keeper's disk is whole, in which it is ready, in which it covers for the third, and in which it is abreast.
+type standing struct {
+	whole, ready, covers, abreast shardSet
+	// unused is that of its record.
+	unused bool
+}
 
 type entry struct {
 	channel wire.ChannelID
 	heads   []wire.ID
+	// annex is the digest of that, or 0.
+	annex uint64
 }
 
 func (r report) append() []byte {
@@ -113,7 +148,11 @@ func (r report) append() []byte {
 		}
 		b = wire.AppendIDs(b, p.expired)
 	}
-	return b
+	b = appendFlag(binary.BigEndian.AppendUint64(b, uint64(r.abreast)), r.unused)
+	for _, e := range r.entries {
+		b = binary.BigEndian.AppendUint64(b, e.annex)
+	}
+	return appendAnnexed(b, r.answers)
 }
 
 func parseReport(data []byte) (_ report, ok bool) {
@@ -122,10 +161,10 @@ func parseReport(data []byte) (_ report, ok bool) {
 	for range r.Count(fleet.MaxKeepers) {
 		got.rumours = append(got.rumours, rumour{readGeneration(&r), r.Byte() != 0})
 	}
-	got.standing = standing{shardSet(r.Uint64()), shardSet(r.Uint64()), shardSet(r.Uint64())}
+	got.standing = standing{whole: shardSet(r.Uint64()), ready: shardSet(r.Uint64()), covers: shardSet(r.Uint64())}
 	got.cursor, got.ended = r.Uvarint(), r.Byte() != 0
 	for range r.Count(r.Len() / len(wire.ChannelID{})) {
-		got.entries = append(got.entries, entry{readChannel(&r), readIDs(&r)})
+		got.entries = append(got.entries, entry{channel: readChannel(&r), heads: readIDs(&r)})
 	}
 	for range r.Count(chasedAtOnce) {
 		p := parcel{channel: readChannel(&r), ticket: r.Sized()}
@@ -134,6 +173,13 @@ func parseReport(data []byte) (_ report, ok bool) {
 		}
 		p.expired = readIDs(&r)
 		got.parcels = append(got.parcels, p)
+	}
+	if got.abreast = got.ready; r.Len() > 0 {
+		got.abreast, got.unused = shardSet(r.Uint64()), r.Byte() != 0
+		for i := range got.entries {
+			got.entries[i].annex = r.Uint64()
+		}
+		got.answers = readAnnexed(&r)
 	}
 	return got, r.Err() == nil
 }

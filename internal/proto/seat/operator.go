@@ -18,8 +18,10 @@ const lossesKept = 16
 type Status struct {
 	// List is the number of its list.
 	List uint64 `json:"list"`
+	// Unconfirmed is true until another keeper has shown the same list. It may then have more seats than it knows of.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Seats counts its shards. It counts in those that are Ready, and is copying in those that are Filling. It is
-	// Waiting for a sibling's answer in some, and Stuck in those of which two disks are lost.
+	// Waiting for a sibling's answer in some, and Stuck in those of which two disks may be lost.
 	Seats   int `json:"seats"`
 	Ready   int `json:"ready"`
 	Filling int `json:"filling"`
@@ -118,7 +120,7 @@ func (s *Seats) acceptLoss(now mono.Time) {
 
 // Status returns a snapshot.
 func (s *Seats) Status(now mono.Time) Status {
-	status := Status{List: s.list.Number, Losses: append([]Loss{}, s.record.Losses...), Silent: []string{}, Usage: s.host.Usage()}
+	status := Status{List: s.list.Number, Unconfirmed: !s.confirmed, Losses: append([]Loss{}, s.record.Losses...), Silent: []string{}, Usage: s.host.Usage()}
 	for i := range s.shards {
 		switch sh := &s.shards[i]; {
 		case sh.stage == unseated:
@@ -137,7 +139,7 @@ func (s *Seats) Status(now mono.Time) Status {
 		}
 	}
 	for _, p := range s.peers {
-		if status.Behind = max(status.Behind, len(p.debts)); s.silent(now, p) {
+		if status.Behind = max(status.Behind, len(p.debts), len(p.comparisons)); s.silent(now, p) {
 			status.Silent = append(status.Silent, p.Key.String())
 		}
 	}

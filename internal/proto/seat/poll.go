@@ -15,6 +15,8 @@ const (
 	quietAfter = 700 * time.Millisecond
 	// pageBytes is about how much of a feed one report holds, and parcelsBytes how much of tickets and bundles.
 	pageBytes, parcelsBytes = 64 << 10, 512 << 10
+	// questionsBytes is about how much one poll asks about annexes, and one report answers.
+	questionsBytes = 128 << 10
 )
 
 // peer is a keeper of the list, as this one knows it.
@@ -26,6 +28,8 @@ type peer struct {
 	seats, shared shardSet
 	// vouchedAt is when the last poll was sent whose report showed that this keeper is not fenced.
 	heardAt, vouchedAt mono.Time
+	// readAt is when the last poll was sent whose report ended its feed.
+	readAt mono.Time
 	// pollAt is Never while a poll is out, which cancel ends.
 	pollAt mono.Time
 	cancel func()
@@ -43,10 +47,12 @@ type reading struct {
 	standing
 	rumours []rumour
 	ledger
+	annexLedger
 }
 
 // readAgain forgets what a peer has told. A shard that was filling from it compares anew, since the rest may be gone.
 func (s *Seats) readAgain(now mono.Time, p *peer) {
+	p.dropComparisons()
 	p.reading, p.readings = reading{}, p.readings+1
 	p.pollAnew(now)
 	for i := range s.shards {
@@ -67,10 +73,10 @@ func (p *peer) pollAnew(now mono.Time) {
 }
 
 func (s *Seats) poll(sentAt mono.Time, p *peer) {
-	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants}
+	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants, questions: p.questions}
 	p.pollAt = mono.Never
 	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
-		p.heardAt, p.pollAt, p.cancel = now, now.Add(pollEvery), nil
+		p.pollAt, p.cancel = now.Add(pollEvery), nil
 		if r, ok := parseReport(answer); ok {
 			s.takeReport(now, sentAt, p, r)
 		}
@@ -105,13 +111,15 @@ func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
 		p.pollAnew(now)
 	}
 	p.heardAt = now
+	s.noteGaps(now)
 	s.hear(now, p, q.generation)
 	for _, other := range s.peers {
 		r.rumours = append(r.rumours, rumour{other.generation, s.silent(now, other)})
 	}
 	// One that has lost a seat lets go on this word, and may hold what no sibling does.
 	r.ready &= s.where(func(i fleet.Shard, _ *shard) bool { return p.seats.has(i) || p.ended && p.owing[i] == 0 })
-	r.whole = s.where(s.whole)
+	r.whole, r.unused = s.where(s.whole), s.record.Unused
+	r.abreast = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.abreast })
 	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
 	size := 0
@@ -121,10 +129,11 @@ func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
 			break
 		}
 		if p.seats.has(fleet.ShardOf(c.channel)) {
-			e := entry{c.channel, s.host.Heads(c.channel)}
-			r.entries, size = append(r.entries, e), size+len(c.channel)+len(e.heads)*(wire.HashSize+4)
+			e := entry{c.channel, s.host.Heads(c.channel), s.host.Annex(c.channel).Digest()}
+			r.entries, size = append(r.entries, e), size+len(c.channel)+8+len(e.heads)*(wire.HashSize+4)
 		}
 	}
+	r.answers = s.answerQuestions(p, q.questions, questionsBytes)
 	r.parcels = s.pack(p, q.wants)
 	return r
 }
@@ -144,16 +153,17 @@ func (s *Seats) hear(now mono.Time, p *peer, g Generation) {
 
 func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 	if r.list < s.list.Number {
-		s.publish(p)
+		s.publish(p) // until it has stored the list it tells nothing, and so counts as silent
 		return
 	}
-	if r.list > s.list.Number {
+	if p.heardAt = now; r.list > s.list.Number {
 		if list, err := fleet.ParseList(r.newer); err == nil {
 			s.Offer(now, list)
 		}
 		return
 	}
-	if len(r.rumours) != len(s.peers) { // this keeper is not on the list
+	s.noteGaps(now)
+	if s.confirmed = true; len(r.rumours) != len(s.peers) { // this keeper is not on the list
 		p.ready = r.ready
 		s.release()
 		return
@@ -167,18 +177,24 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		return
 	}
 	p.vouchedAt = sentAt
+	for _, answer := range r.answers { // first, since bundles may need those records
+		s.takeAnswer(now, p, answer)
+	}
 	for _, got := range r.parcels {
 		s.unpack(p, got)
 	}
 	for _, e := range r.entries {
 		s.owe(now, p, e)
+		s.oweAnnex(now, p, e)
 	}
 	s.chase(now, p)
-	if p.cursor = r.cursor; !r.ended || len(p.wants) > 0 {
+	s.chaseAnnexes(now, p)
+	if p.cursor = r.cursor; !r.ended || len(p.wants)+len(p.questions) > 0 {
 		p.pollAt = now
 	}
 	if r.ended {
 		p.ended, p.standing, p.rumours = true, r.standing, r.rumours
+		s.noteTouch(now, sentAt, p)
 		s.advance(now)
 		s.coverAbsent(now, p)
 		s.release()

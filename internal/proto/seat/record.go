@@ -20,6 +20,8 @@ type Record struct {
 	Birth int64 `json:"birth,omitempty"`
 	// Losses are the latest that the operator has accepted.
 	Losses []Loss `json:"losses,omitempty"`
+	// Unused is true in a folder's first run, until it is ready in some seat.
+	Unused bool `json:"-"`
 }
 
 // Founder returns the record of a folder that is made together with its key. No message was kept under that key before,

@@ -17,6 +17,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/annex"
 )
 
 // Host is the node of a keeper. None of its methods may call back before it returns.
@@ -32,7 +33,7 @@ type Host interface {
 	Ticket(wire.ChannelID) []byte
 	// Has reports whether an open channel has had id on disk, or has given it up.
 	Has(channel wire.ChannelID, id wire.ID) bool
-	// Open starts to open a channel that a sibling has admitted.
+	// Open starts to open a channel that a sibling has admitted. If it is open, it takes the ticket's passes.
 	Open(ticket []byte)
 	// Want returns what to ask for, so as to have those heads. Supply answers that at the sibling with at most about so
 	// many bytes of bundles, and the IDs that its retention has removed. Take takes both.
@@ -41,6 +42,10 @@ type Host interface {
 	Take(channel wire.ChannelID, from wire.Key, bundles [][]byte, expired []wire.ID)
 	// Fetch starts to get heads, and all that they follow, over a link of the channel's own.
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
+	// Annex returns that of an open channel.
+	Annex(wire.ChannelID) annex.Annex
+	// AskRecords asks a sibling of the first release for a channel's records, once. It returns nil if the channel has no owner.
+	AskRecords(channel wire.ChannelID, from fleet.Keeper, done func(whole bool)) (cancel func())
 
 	// Listed says that List has changed.
 	Listed()
@@ -92,6 +97,9 @@ type shard struct {
 	sources  []*peer
 	cover    cover
 	released bool
+	// abreast is true if this run has been ready, and has been in touch with a sibling ever since, last at touchAt. It has then seen what was kept.
+	abreast bool
+	touchAt mono.Time
 }
 
 // Seats is the state of one keeper in its fleet.
@@ -104,6 +112,8 @@ type Seats struct {
 	peers  []*peer
 	shards [fleet.Shards]shard
 	feed   feed
+	// confirmed is true once another keeper has had the same list.
+	confirmed bool
 	saving
 }
 
@@ -130,7 +140,7 @@ func (s *Seats) View(channel wire.ChannelID) fleet.View {
 		return fleet.View{}
 	}
 	for _, p := range sh.sources {
-		if d := p.debts[channel]; d != nil && d.bars {
+		if d, c := p.debts[channel], p.comparisons[channel]; d != nil && d.bars || c != nil && c.bars {
 			return fleet.View{}
 		}
 	}
@@ -140,6 +150,7 @@ func (s *Seats) View(channel wire.ChannelID) fleet.View {
 // Lost says that the keeper has lost a part of a channel. It then counts as a new run on a disk that is not whole.
 func (s *Seats) Lost(now mono.Time, channel wire.ChannelID) {
 	s.record.Whole[fleet.ShardOf(channel)], s.saveAt = 0, now
+	s.shards[fleet.ShardOf(channel)].abreast = false
 	s.renew(now)
 }
 
@@ -148,7 +159,7 @@ func (s *Seats) renew(now mono.Time) {
 	s.self.generation = Generation{s.self.generation.Count + 1, s.rand.Uint64() | 1}
 	for i := range s.shards {
 		if sh := &s.shards[i]; sh.stage != unseated {
-			*sh = shard{stage: comparing, since: sh.since, siblings: sh.siblings}
+			*sh = shard{stage: comparing, since: sh.since, siblings: sh.siblings, abreast: sh.abreast, touchAt: sh.touchAt}
 		}
 	}
 	for _, p := range s.peers {
@@ -166,7 +177,7 @@ func (s *Seats) adopt(now mono.Time, list *fleet.List) {
 	}
 	s.list, s.peers = list, nil
 	for _, k := range list.Keepers {
-		p := cmp.Or(known[k.Key], &peer{heardAt: now, pollAt: now})
+		p := cmp.Or(known[k.Key], &peer{heardAt: now, readAt: mono.LongAgo, pollAt: now})
 		p.Keeper, p.seats, p.shared = k, 0, 0
 		s.peers = append(s.peers, p)
 	}
@@ -229,6 +240,7 @@ func (s *Seats) advance(now mono.Time) {
 			barred += p.barring[i]
 		}
 		if sh.stage == filling && barred == 0 {
+			sh.abreast, s.record.Unused = true, false
 			if sh.stage, sh.sources = ready, nil; !s.whole(i, sh) {
 				s.record.Whole[i], s.saveAt = sh.since, now
 			}
@@ -238,19 +250,26 @@ func (s *Seats) advance(now mono.Time) {
 
 // sources returns siblings that have told all they hold, and that with this disk have every kept message. It may be none.
 func (s *Seats) sources(i fleet.Shard, sh *shard) []*peer {
-	told, whole := sh.told(), 0
+	told, whole, unused, witnessed := sh.told(), 0, 0, false
+	count := func(abreast, isUnused bool) {
+		if whole, witnessed = whole+1, witnessed || abreast; isUnused {
+			unused++
+		}
+	}
 	if s.whole(i, sh) {
-		whole++
+		count(sh.abreast, s.record.Unused)
 	}
 	for _, p := range told {
 		if p.covers.has(i) {
 			return []*peer{p}
 		}
 		if p.whole.has(i) {
-			whole++
+			count(p.abreast.has(i), p.unused)
 		}
 	}
-	if len(told) < len(sh.siblings) || whole < fleet.Quorum {
+	// What a lost disk had kept may be on just one of the others. That one cannot tell that it was rolled back.
+	doubtful := whole < fleet.Seats && !witnessed && unused < whole
+	if len(told) < len(sh.siblings) || whole < fleet.Quorum || doubtful {
 		return nil
 	}
 	return told

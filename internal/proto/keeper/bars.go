@@ -1,0 +1,49 @@
+package keeper
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// reviewEvery is how often the channels are brought in line with what the siblings have lately told. Visits and pushes do not wait for that.
+const reviewEvery = 250 * time.Millisecond
+
+// bars is what a channel was last told.
+type bars struct {
+	// links is true while an owned channel may lack a ban. A link that it only kept quiet on would hold up the phone's Sync.
+	links bool
+	// trims is true while its retention may have been lifted.
+	trims bool
+}
+
+// Informed implements engine.Keeper.
+func (k *Keeper) Informed(id wire.ChannelID) bool { return k.seats.Informed(k.node.Now(), id) }
+
+// ListHolds implements engine.Keeper.
+func (k *Keeper) ListHolds(id wire.ChannelID) bool { return k.seats.ListHolds(k.node.Now(), id) }
+
+// Stored implements engine.Keeper.
+func (k *Keeper) Stored(id wire.ChannelID) { k.seats.Changed(k.node.Now(), id) }
+
+func (k *Keeper) reviewAll(now mono.Time) {
+	k.reviewAt = now.Add(reviewEvery)
+	for _, channel := range k.node.Channels() {
+		if c := k.channels[channel.ID()]; c != nil && c.Channel == channel {
+			k.review(now, c)
+		}
+	}
+}
+
+func (k *Keeper) review(now mono.Time, c *kept) {
+	id := c.ID()
+	// One that has lost the seat is a member like any other, and needs links to leave.
+	if next := (bars{c.owned && k.seats.Seated(id) && !k.seats.Informed(now, id), !k.seats.ListHolds(now, id)}); next != c.bars {
+		c.bars = next
+		c.Bar(next.links)
+	}
+	if c.unsaved {
+		k.savePasses(c)
+	}
+}

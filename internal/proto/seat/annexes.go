@@ -1,0 +1,163 @@
+package seat
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/annex"
+)
+
+// A feed names the digest of each channel's annex. Two may differ for good, in what one keeper has refused. So what a keeper
+// owes for a digest that is not its own is one pass over the sibling's annex, with all that it took from that on disk.
+
+// comparison is such a debt.
+type comparison struct {
+	channel wire.ChannelID
+	// named is the sibling's last digest. It is 0 if the sibling is of the first release, which names none.
+	named uint64
+	// again is true if the annex may have changed since the pass began, at beganAt.
+	again   bool
+	beganAt mono.Time
+	// since is as of when this keeper has all that the sibling had.
+	since mono.Time
+	// bars is that of a debt.
+	bars    bool
+	chaseAt mono.Time
+	// pass is nil until it begins, and copied true once it has ended.
+	pass   *annex.Copy
+	copied bool
+	// cancel, unless nil, ends a call to a sibling of the first release.
+	cancel func()
+}
+
+// annexLedger holds the comparisons with one sibling.
+type annexLedger struct {
+	comparisons map[wire.ChannelID]*comparison
+	// turns has them in the order in which to chase them, and some that have ended.
+	turns []*comparison
+	// compared holds the sibling's digests that a pass has left different from this keeper's.
+	compared map[wire.ChannelID]uint64
+	// questions are those of the next poll.
+	questions []annexed
+}
+
+func (s *Seats) matches(p *peer, channel wire.ChannelID, digest uint64) bool {
+	if digest == 0 || !s.feed.has(channel) {
+		return false
+	}
+	own := s.host.Annex(channel)
+	return p.compared[channel] == digest || own.Digest() == digest && !own.Storing()
+}
+
+// oweAnnex takes an entry of a sibling's feed.
+func (s *Seats) oweAnnex(now mono.Time, p *peer, e entry) {
+	i, c := fleet.ShardOf(e.channel), p.comparisons[e.channel]
+	if c == nil {
+		if !s.Seated(e.channel) || s.matches(p, e.channel, e.annex) {
+			return
+		}
+		if p.comparisons == nil {
+			p.comparisons, p.compared = map[wire.ChannelID]*comparison{}, map[wire.ChannelID]uint64{}
+		}
+		c = &comparison{channel: e.channel, since: p.readAt, chaseAt: now.Add(grace)}
+		p.comparisons[e.channel], p.turns = c, append(p.turns, c)
+		p.owing[i]++
+	}
+	c.named, c.again = e.annex, c.again || e.annex != c.named || e.annex == 0
+	if !c.bars && s.bars(p, i) {
+		p.barring[i]++
+		c.bars, c.chaseAt = true, now
+	}
+}
+
+// settle ends a comparison if it can, and reports whether it has.
+func (s *Seats) settle(now mono.Time, p *peer, c *comparison) bool {
+	matches, i := s.matches(p, c.channel, c.named), fleet.ShardOf(c.channel)
+	if !matches && (!c.copied || s.host.Annex(c.channel).Storing()) {
+		return false
+	}
+	if c.bars {
+		p.barring[i]--
+	}
+	if !matches && c.again {
+		*c = comparison{channel: c.channel, named: c.named, since: c.beganAt, chaseAt: now.Add(grace)}
+		return false
+	}
+	if !s.matches(p, c.channel, c.named) {
+		p.compared[c.channel] = c.named
+	}
+	delete(p.comparisons, c.channel)
+	p.owing[i]--
+	return true
+}
+
+// chaseAnnexes is chase for the comparisons, and follows it.
+func (s *Seats) chaseAnnexes(now mono.Time, p *peer) {
+	var chased []*comparison
+	room := questionsBytes
+	p.questions = nil
+	p.turns = slices.DeleteFunc(p.turns, func(c *comparison) bool {
+		switch {
+		case p.comparisons[c.channel] != c:
+			return true
+		case len(p.questions) == chasedAtOnce || room <= 0 || c.named == 0 && len(p.wants) == chasedAtOnce:
+			return false
+		case s.settle(now, p, c):
+			return true
+		case c.chaseAt > now || c.copied || c.cancel != nil || !s.feed.has(c.channel):
+			return false
+		case c.pass == nil:
+			c.pass, c.beganAt, c.again = new(annex.Copy), now, false
+		}
+		if c.named == 0 {
+			p.wants = append(p.wants, Want{Channel: c.channel})
+		} else {
+			question := c.pass.Question(s.host.Annex(c.channel))
+			p.questions, room = append(p.questions, annexed{c.channel, question}), room-len(question)
+		}
+		c.chaseAt, chased = now.Add(chaseEvery), append(chased, c)
+		return true
+	})
+	p.turns = append(p.turns, chased...)
+}
+
+// answerQuestions answers a sibling's, in about so many bytes.
+func (s *Seats) answerQuestions(p *peer, questions []annexed, room int) (answers []annexed) {
+	for _, q := range questions {
+		if room > 0 && s.shares(p, q.channel) {
+			answer := s.host.Annex(q.channel).Answer(q.body, shortBytes)
+			answers, room = append(answers, annexed{q.channel, answer}), room-len(answer)
+		}
+	}
+	return answers
+}
+
+func (s *Seats) takeAnswer(now mono.Time, p *peer, answer annexed) {
+	if c := p.comparisons[answer.channel]; c != nil && c.pass != nil && !c.copied {
+		c.copied, c.chaseAt = c.pass.Take(s.host.Annex(c.channel), answer.body), now
+	}
+}
+
+// askRecords goes on with a pass at a sibling of the first release, whose ticket has brought its passes.
+func (s *Seats) askRecords(p *peer, channel wire.ChannelID) {
+	c := p.comparisons[channel]
+	if c == nil || c.named != 0 || c.pass == nil || c.copied || c.cancel != nil {
+		return
+	}
+	c.cancel = s.host.AskRecords(channel, p.Keeper, func(whole bool) { c.cancel, c.copied = nil, whole })
+	c.copied = c.cancel == nil
+}
+
+// dropComparisons precedes the forgetting of what a sibling has told.
+func (p *peer) dropComparisons() {
+	for _, c := range p.turns {
+		if p.comparisons[c.channel] == c {
+			p.readAt = min(p.readAt, c.since)
+		}
+		if c.cancel != nil {
+			c.cancel()
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package seat
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Views make an old word harmless, but not an old deed. A keeper that has started, thawed or been cut off would trim by a
+// list that is gone, and serve a member that is banned. So it acts only on what its siblings have told it lately.
+
+// lease is for how long, from the sending of a poll, its report may be acted on.
+const lease = 4 * time.Second
+
+// Informed reports whether the keeper has all of a channel's annex that was kept up to a moment ago.
+func (s *Seats) Informed(now mono.Time, channel wire.ChannelID) bool {
+	sh := &s.shards[fleet.ShardOf(channel)]
+	if sh.stage == unseated {
+		return false
+	}
+	// What two keepers have and this one has never had, both siblings have.
+	fresh, needed := 0, len(sh.siblings)
+	if sh.abreast || sh.stage == filling {
+		needed = 1
+	}
+	for _, p := range sh.siblings {
+		asOf := p.readAt
+		if c := p.comparisons[channel]; c != nil {
+			if asOf = c.since; c.bars && slices.Contains(sh.sources, p) {
+				needed = len(sh.siblings)
+			}
+		}
+		if now < asOf.Add(lease) {
+			fresh++
+		}
+	}
+	return fresh >= needed
+}
+
+// ListHolds reports whether a channel's other keepers have shown that the list is the newest, and one of them lately.
+func (s *Seats) ListHolds(now mono.Time, channel wire.ChannelID) bool {
+	sh := &s.shards[fleet.ShardOf(channel)]
+	return sh.stage >= filling && (s.offered == nil || s.offered == s.list) &&
+		slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return now < p.readAt.Add(lease) })
+}
+
+// Slept says that so much time has passed which the clock has not counted, as in a suspended machine.
+func (s *Seats) Slept(now mono.Time, unseen time.Duration) {
+	if unseen == 0 {
+		return
+	}
+	for _, p := range s.peers {
+		s.readAgain(now, p)
+		p.readAt, p.vouchedAt = max(mono.LongAgo, p.readAt.Add(-unseen)), max(mono.LongAgo, p.vouchedAt.Add(-unseen))
+	}
+	s.noteGaps(now.Add(min(unseen, lease)))
+}
+
+// noteGaps finds the shards in which the other two may have kept messages unseen. It precedes all that is heard.
+func (s *Seats) noteGaps(now mono.Time) {
+	for i := range s.shards {
+		if sh := &s.shards[i]; sh.stage != unseated && sh.cover.holds(sh) {
+			sh.touchAt = now
+		} else if now >= sh.touchAt.Add(lease) {
+			sh.abreast = false
+		}
+	}
+}
+
+// noteTouch follows a report that has ended a sibling's feed.
+func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
+	p.readAt = sentAt
+	for i := range fleet.Shard(fleet.Shards) {
+		if sh := &s.shards[i]; p.shared.has(i) {
+			sh.touchAt, sh.abreast = now, sh.abreast || sh.stage == ready && p.ready.has(i)
+		}
+	}
+}
