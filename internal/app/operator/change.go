@@ -137,14 +137,18 @@ func Describe(s *seat.Status) string {
 		return "silent"
 	case s.DiskError != "":
 		return "failing: " + s.DiskError
+	case s.Stuck == 0 && s.Unreadable != "":
+		return "failing to read " + s.Unreadable
 	case s.Stuck > 0:
-		return fmt.Sprintf("stuck in %d seats, where a second disk is lost: see accept-loss", s.Stuck)
+		return fmt.Sprintf("stuck in %d seats, where a second disk is lost or may be old: see accept-loss", s.Stuck)
 	case s.Waiting > 0:
 		return fmt.Sprintf("waiting for a sibling in %d seats", s.Waiting)
 	case s.Filling > 0:
 		return fmt.Sprintf("filling %d seats, with %d channels to go", s.Filling, s.Behind)
 	case s.Broken > 0:
 		return fmt.Sprintf("mending %d channels", s.Broken)
+	case s.Unconfirmed:
+		return "waiting for another keeper to confirm its list"
 	case s.Seats == 0:
 		return "without seats"
 	}

@@ -8,7 +8,6 @@ import (
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -98,7 +97,7 @@ type Channel struct {
 func Open(config Config, member Member, sender *push.Sender) *Channel {
 	c := &Channel{config: config, member: member}
 	if sender != nil {
-		c.pusher = push.New(member.Now(), pushed{c}, sender, folder.LoadSubscriptions(config.FS, config.ID))
+		c.pusher = push.Open(member.Now(), pushed{c}, sender)
 		member.Touch()
 	}
 	return c
@@ -112,8 +111,22 @@ func (c *Channel) Desk() *visit.Desk {
 	return c.desk
 }
 
+// Serves reports whether the desk would now serve a key.
+func (c *Channel) Serves(key wire.Key) bool {
+	_, refusal := shelf{c.member, c}.Standing(key)
+	return refusal == 0
+}
+
 // Visited reports whether one has come.
 func (c *Channel) Visited() bool { return c.desk != nil }
+
+// Fault returns why the subscriptions cannot be read, or nil.
+func (c *Channel) Fault() error {
+	if c.pusher == nil {
+		return nil
+	}
+	return c.pusher.Fault()
+}
 
 // SeatOf returns a keeper's place among the channel's, or -1.
 func (c *Channel) SeatOf(key wire.Key) int {

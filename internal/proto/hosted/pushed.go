@@ -65,6 +65,8 @@ func (p pushed) Ask(now mono.Time, seat int, question []byte, done func(mono.Tim
 	return func() { p.config.Calls.Cancel(call) }
 }
 
+func (p pushed) Load() ([][]byte, error) { return folder.LoadSubscriptions(p.config.FS, p.config.ID) }
+
 func (p pushed) Save(rows [][]byte, anew bool, done func(mono.Time, error)) {
 	p.config.Commits.Enqueue(func() *commits.Task {
 		if p.closed {

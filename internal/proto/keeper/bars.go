@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -27,6 +28,12 @@ func (k *Keeper) ListHolds(id wire.ChannelID) bool { return k.seats.ListHolds(k.
 // Stored implements engine.Keeper.
 func (k *Keeper) Stored(id wire.ChannelID) { k.seats.Changed(k.node.Now(), id) }
 
+// Thawed implements engine.Keeper.
+func (k *Keeper) Thawed(now mono.Time, unseen time.Duration) {
+	k.seats.Slept(now, unseen)
+	k.reviewAll(now)
+}
+
 func (k *Keeper) reviewAll(now mono.Time) {
 	k.reviewAt = now.Add(reviewEvery)
 	for _, channel := range k.node.Channels() {
@@ -42,6 +49,9 @@ func (k *Keeper) review(now mono.Time, c *kept) {
 	if next := (bars{c.owned && k.seats.Seated(id) && !k.seats.Informed(now, id), !k.seats.ListHolds(now, id)}); next != c.bars {
 		c.bars = next
 		c.Bar(next.links)
+	}
+	if c.Recovering() != "" && k.seats.View(id) != (fleet.View{}) { // or its next start would count the disk as lost again
+		c.EndRecovery()
 	}
 	if c.unsaved {
 		k.savePasses(c)

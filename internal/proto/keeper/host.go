@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -130,9 +131,17 @@ func (h *host) Release(id wire.ChannelID) {
 
 func (h *host) Usage() seat.Usage {
 	k := (*Keeper)(h)
-	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes, Broken: len(k.node.SetAside()), Accounts: k.quotas.byAccount()}
+	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes, Accounts: k.quotas.byAccount()}
+	unreadable := func(id wire.ChannelID, err error) {
+		usage.Broken, usage.Unreadable = usage.Broken+1, fmt.Sprintf("channel %v: %v", id, err)
+	}
+	for _, a := range k.node.SetAside() {
+		unreadable(a.Channel, a.Err)
+	}
 	for _, c := range k.node.Channels() {
-		if c.Mending() {
+		if err := c.Hosted().Fault(); err != nil {
+			unreadable(c.ID(), err)
+		} else if c.Mending() {
 			usage.Broken++
 		}
 		if k.RefusesDeposit(c) != 0 {

@@ -77,14 +77,19 @@ func (p *Pusher) tableChanged(now mono.Time) {
 	p.wake(now)
 }
 
+// unaware reports whether it has yet to have all the rows of some sibling.
+func (p *Pusher) unaware() bool {
+	return slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return !s.copied })
+}
+
 func (p *Pusher) tickConference(now mono.Time) {
 	own, acts := p.channel.Seat()
 	if own < 0 {
 		return
 	}
 	p.siblings[own] = sibling{copied: true, alike: true}
-	end, unaware := p.channel.End(), slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return !s.copied })
-	if len(p.table.rows) == 0 && !unaware {
+	end := p.channel.End()
+	if len(p.table.rows) == 0 && !p.unaware() {
 		p.covered = end
 	}
 	lagging := p.decide(now, own, acts, end)
@@ -221,6 +226,9 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64, then stage) {
 
 // Confer answers a sibling's question.
 func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
+	if p.unread != nil {
+		return nil
+	}
 	r := wire.NewReader(question)
 	if r.Byte() == askRows {
 		return p.differingRows(&r)

@@ -98,6 +98,8 @@ type Channel interface {
 	Seat() (seat int, acts bool)
 	// Ask calls the keeper in another seat, which answers by Pusher.Confer. Done gets nil if it refuses.
 	Ask(now mono.Time, seat int, question []byte, done func(now mono.Time, answer []byte)) (cancel func())
+	// Load reads the table's file.
+	Load() (rows [][]byte, err error)
 	// Save adds rows to the table's file, or with anew replaces it, and then calls done.
 	Save(rows [][]byte, anew bool, done func(now mono.Time, err error))
 	// Touch has the owner look at Deadline.
@@ -116,18 +118,6 @@ type Pusher struct {
 	sweeping
 }
 
-// saving is the state of the table's file.
-type saving struct {
-	// unsaved holds the rows that no write has begun for, and waiting those who wait for them.
-	unsaved [][]byte
-	waiting []func(fleet.Refusal)
-	// filed counts the rows in the file, or is -1 if that is to be written anew.
-	filed   int
-	writing bool
-	// retryAt is when a write that has failed is tried again.
-	retryAt mono.Time
-}
-
 // New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
 func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
 	p := &Pusher{channel: channel, sender: sender, due: now, saving: saving{filed: -1}}
@@ -138,6 +128,14 @@ func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher 
 			p.table.merge(s)
 		}
 	}
+	return p
+}
+
+// Open is New with the rows of the channel's file.
+func Open(now mono.Time, channel Channel, sender *Sender) *Pusher {
+	rows, err := channel.Load()
+	p := New(now, channel, sender, rows)
+	p.unread = err
 	return p
 }
 
@@ -154,11 +152,7 @@ func (p *Pusher) wake(now mono.Time) {
 // Tick does what is due. It must also follow each commit.
 func (p *Pusher) Tick(now mono.Time) {
 	p.due = mono.Never
-	if now >= p.retryAt {
-		p.save()
-	} else {
-		p.tickBy(p.retryAt)
-	}
+	p.tickFile(now)
 	p.tickConference(now)
 	p.tickSweep(now)
 }
@@ -186,6 +180,8 @@ func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done 
 		done(fleet.NotUnderstood, 0)
 	case s.Endpoint != "" && !p.sender.gateway.Accepts(s.Target):
 		done(fleet.BadEndpoint, 0)
+	case p.unread != nil:
+		done(fleet.Broken, 0)
 	case held == nil && len(p.table.rows) >= maxSubscribers:
 		done(fleet.Full, 0)
 	case s.Serial < least || s.Serial > max(least, SerialAt(wall.Add(Life))):
@@ -200,8 +196,8 @@ func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done 
 const (
 	// maxSkew is by how much a subscription's date may lag behind a keeper's clock.
 	maxSkew = time.Minute
-	// barredCheck is how often a keeper that may not push looks whether it may, and saveRetry how soon it repeats a failed write.
-	barredCheck, saveRetry = 250 * time.Millisecond, time.Second
+	// barredCheck is how often a keeper that may not push looks whether it may.
+	barredCheck = 250 * time.Millisecond
 )
 
 // take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.
@@ -217,32 +213,4 @@ func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
 		row.served, row.since = 0, min(int64(s.Serial), p.channel.Wall().UnixMilli())-doubt.Milliseconds()
 		p.catchUp(row)
 	}
-}
-
-func (p *Pusher) save() {
-	if p.writing || len(p.unsaved)+len(p.waiting) == 0 {
-		return
-	}
-	rows, waiting := p.unsaved, p.waiting
-	anew := p.filed < 0 || p.filed > 2*len(p.table.rows)+64
-	if anew {
-		rows, p.filed = nil, 0
-		for _, row := range p.table.rows {
-			rows = append(rows, row.Append(nil))
-		}
-	}
-	p.saving = saving{filed: p.filed + len(rows), writing: true}
-	p.channel.Save(rows, anew, func(now mono.Time, err error) {
-		var refusal fleet.Refusal
-		if p.writing = false; err != nil {
-			refusal, p.filed, p.unsaved, p.retryAt = fleet.Broken, -1, rows, now.Add(saveRetry)
-			p.wake(now)
-		}
-		for _, done := range waiting {
-			done(refusal)
-		}
-		if err == nil {
-			p.save()
-		}
-	})
 }

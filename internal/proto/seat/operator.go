@@ -46,6 +46,8 @@ type Usage struct {
 	Broken    int                `json:"broken"`
 	DiskError string             `json:"disk_error,omitempty"`
 	Accounts  map[string]Account `json:"accounts"`
+	// Unreadable names one channel whose files cannot be read, and the error.
+	Unreadable string `json:"unreadable,omitempty"`
 	// Pushed counts the pushes that the gateway has taken since the start, and PushesPutOff those that it could not take then.
 	Pushed       uint64 `json:"pushed"`
 	PushesPutOff uint64 `json:"pushes_put_off"`
@@ -78,11 +80,16 @@ func AcceptLossRequest() []byte { return []byte{kindAcceptLoss} }
 // Serve answers a request of a kind from FirstKind up, from one who has proved that key. It answers nothing to one that
 // is unknown, malformed or not allowed.
 func (s *Seats) Serve(now mono.Time, from wire.Key, request []byte) []byte {
-	r := wire.NewReader(request)
+	return s.ServeFrom(now, fleet.Keeper{Key: from}, request)
+}
+
+// ServeFrom is Serve for a caller whose address may be known.
+func (s *Seats) ServeFrom(now mono.Time, caller fleet.Keeper, request []byte) []byte {
+	r, from := wire.NewReader(request), caller.Key
 	switch kind := r.Byte(); {
 	case kind == kindPoll:
 		if q := readPoll(&r); r.Err() == nil {
-			return s.answerPoll(now, from, q).append()
+			return s.answerPoll(now, caller, q).append()
 		}
 		return nil
 	case kind == kindPublish:

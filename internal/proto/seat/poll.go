@@ -97,18 +97,22 @@ func (s *Seats) concerns(p *peer) bool {
 }
 
 // answerPoll returns the report for a poll. Anybody is told of the list and where this keeper is ready, and only one on the list of more.
-func (s *Seats) answerPoll(now mono.Time, from wire.Key, q poll) report {
-	r, index := report{list: s.list.Number}, s.list.Index(from)
+func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
+	r, index := report{list: s.list.Number}, s.list.Index(from.Key)
 	if q.list < r.list {
 		r.newer = s.list.Raw
 	}
 	r.ready = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready })
-	if q.list != r.list || index < 0 || from == s.self.Key {
+	if q.list != r.list || index < 0 || from.Key == s.self.Key {
 		return r
 	}
 	p := s.peers[index]
 	if now.Sub(p.heardAt) > quietAfter && p.cancel != nil { // its retries have grown rare
 		p.pollAnew(now)
+	}
+	// A machine that the key has moved away from may run again. Only the run that answers at the listed address counts.
+	if from.Addr.IsValid() && from.Addr != p.Addr && q.generation.after(p.generation) {
+		return report{list: r.list}
 	}
 	p.heardAt = now
 	s.noteGaps(now)

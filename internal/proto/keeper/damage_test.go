@@ -1,0 +1,102 @@
+package keeper_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// failReads makes the files whose names end so unreadable.
+func (n *node) failReads(suffix string) {
+	n.disk.SetHook(func(op memdisk.Op, name string) error {
+		if (op == memdisk.OpOpen || op == memdisk.OpRead) && strings.HasSuffix(name, suffix) {
+			return errors.New("input/output error")
+		}
+		return nil
+	})
+}
+
+func TestSubscriptionsOutlastAFailedReadAtEveryKeeper(t *testing.T) {
+	w := newPushWorld(t)
+	for _, k := range w.keepers {
+		k.failReads(".subscriptions")
+		k.start()
+	}
+	w.run(3 * time.Second)
+	for _, k := range w.keepers {
+		k.disk.SetHook(nil)
+	}
+	must(0, w.ann.subscribe("ann"))
+	for seat := range w.seats {
+		w.restart(seat)
+	}
+	w.expect(w.ann.keep("news"))
+}
+
+func TestSubscriptionsThatCannotBeReadAreCopiedFromBothSiblings(t *testing.T) {
+	w := newPushWorld(t)
+	w.seats[0].failReads(".subscriptions")
+	if w.restart(0); !w.seats[0].ready() {
+		t.Errorf("%+v", w.seats[0].keeper.Status(w.now))
+	}
+	w.expect(w.ann.keep("news"))
+}
+
+func TestTheStatusNamesAChannelThatCannotBeRead(t *testing.T) {
+	w := newWorld(t)
+	ann, k := w.attached(1), w.keepers[0]
+	ann.keep("hello")
+	w.run(time.Second)
+	k.failReads(".log")
+	k.start()
+	if w.run(3 * time.Second); !strings.Contains(fmt.Sprint(k.keeper.Status(w.now)), ann.ID().String()) {
+		t.Errorf("%+v", k.keeper.Status(w.now))
+	}
+}
+
+func TestKeepersThatHaveMendedTheirLogsCountAsWholeAtARestart(t *testing.T) {
+	w := newWorld(t)
+	ann, bob := w.attached(1), w.attached(1)
+	ann.keep("welcome")
+	bob.keep("hello")
+	w.run(15 * time.Second)
+	ann.phone.Sleep(w.now)
+	bob.phone.Sleep(w.now)
+	for _, k := range w.keepers[:2] {
+		for _, name := range slices.DeleteFunc(k.disk.Files(), func(name string) bool { return !strings.HasSuffix(name, ".log") }) {
+			must(0, k.disk.Remove(name))
+		}
+		if k.start(); k.Channel(ann.ID()).Recovering() == "" {
+			t.Fatal("it has noticed no loss", k.disk.Files())
+		}
+		w.within(5*time.Second, "the refill", k.ready)
+	}
+	w.run(time.Minute)
+	for _, k := range w.keepers[:2] {
+		k.start()
+	}
+	w.within(5*time.Second, "the start", w.keepers[0].ready)
+}
+
+func TestTheMachineThatAKeeperHasLeftDisturbsNobody(t *testing.T) {
+	w := newWorld(t)
+	ann, old, moved := w.attached(1), w.keepers[2], w.newKeeper()
+	old.Node, moved.key, moved.boots = nil, old.key, 100
+	moved.wipe()
+	w.change(func(l *fleet.List) { must(0, l.Replace(moved.listed().Key, moved.listed())) })
+	w.within(5*time.Second, "the move", moved.ready)
+	ann.keep("hello")
+	old.start()
+	w.run(5 * time.Second)
+	w.keepers[1].Node = nil
+	w.run(10 * time.Second)
+	if ann.keep("again"); old.ready() {
+		t.Error("the old machine says that it is ready")
+	}
+}
