@@ -51,6 +51,9 @@ func (c *Channel) trim() {
 		hold.UpTo = 0
 		c.planUpkeep(history.ReadingTime)
 	}
+	if c.doubtsLimits() {
+		hold.UpTo = 0
+	}
 	if t.awaited {
 		hold.UpTo = min(hold.UpTo, t.awaitedEnd)
 	}

@@ -76,7 +76,7 @@ func (n *Node) placeGroups(now mono.Time) {
 		return
 	}
 	for _, c := range n.channels {
-		if c.meshed() {
+		if c.meshed() && !c.barred {
 			c.group.Wake(now)
 		} else {
 			c.group.Sleep(now)
@@ -123,6 +123,7 @@ func (n *Node) NoticeSleep(now mono.Time) bool {
 	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
 		n.pausedUntil = now
 		n.lostTouch(now)
+		n.thawKeeper(now, 0)
 	}
 	before := n.started
 	n.started = n.config.Wall().Round(0).Add(-time.Duration(now))
@@ -132,7 +133,7 @@ func (n *Node) NoticeSleep(now mono.Time) bool {
 	}
 	n.tellMesh(now, func(now mono.Time) {
 		n.lostTouch(now)
-		if slept > mesh.LongPause {
+		if n.thawKeeper(now, slept); slept > mesh.LongPause {
 			n.mesh.Returned(now, min(slept, introducer.Refresh))
 		} else {
 			n.mesh.Dozed(now, slept)
