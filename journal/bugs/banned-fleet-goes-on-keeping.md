@@ -1,0 +1,8 @@
+# A banned fleet went on keeping
+
+- **Found by** a model acting as tester, at bd7c819.
+- **How it showed.** Members that had the ban of the fleet's key still deposited there, called messages kept and synced by those keepers (real).
+- **Cause.** Only links looked at the fleet's role.
+- **Fix.** A member stops using the list while the records rule its fleet out, and may then attach another. A keeper that knows of its own ban serves nobody, so its visitors link and hear of it.
+- **Tests.** `TestABannedFleetKeepsNothingUntilItIsLetBackIn` fails without the fix. `banned_fleet_goes_on_keeping` passes (real). The first fix left a deadline that only a member with keepers ticks, so the node spun: seed 402 with `--attached` found that, and `TestDrawnOwnedSeedsWithKeepers` has it.
+- **Cost.** A demotion that voids the fleet's Grant now ends the keeping too, until a moderator attaches it again.
