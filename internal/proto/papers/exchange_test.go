@@ -1,6 +1,7 @@
 package papers_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
@@ -43,6 +44,7 @@ type member struct {
 	*minutes.Book
 	exchange  *papers.Exchange
 	out       pacetest.Sender
+	queued    []pacetest.Frame
 	links     map[int]*mesh.Peer
 	shunned   int
 	storing   bool
@@ -63,6 +65,8 @@ type world struct {
 	now     mono.Time
 	members []*member
 	bytes   int
+	// rate, unless 0, is how many of a member's frames leave in a step.
+	rate int
 }
 
 func newWorld(t *testing.T, count int) *world {
@@ -94,7 +98,9 @@ func (w *world) step() {
 	var flying [][]pacetest.Frame
 	for _, m := range w.members {
 		m.exchange.Tick(w.now)
-		flying = append(flying, m.out.Take())
+		m.queued = append(m.queued, m.out.Take()...)
+		leaving := min(cmp.Or(w.rate, len(m.queued)), len(m.queued))
+		flying, m.queued = append(flying, m.queued[:leaving]), m.queued[leaving:]
 	}
 	w.now = w.now.Add(oneWay)
 	for from, frames := range flying {

@@ -140,6 +140,9 @@ func (e *Exchange) receiveTally(now mono.Time, from *mesh.Peer, t *frame.Tally) 
 	if t.Admits != l.theirs.Admits { // it may show more now
 		clear(l.greeted[:])
 	}
+	if t.Digests != l.theirs.Digests {
+		l.pressed = 0
+	}
 	l.theirs, l.echoed, l.tries, e.due = *t, t.Echo, 0, now
 	if l.theirs.News = nil; t.Asks {
 		l.tellAt = now

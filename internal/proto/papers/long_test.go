@@ -99,3 +99,14 @@ func TestErasedMessagesShareOneDownloadOfTheirRedact(t *testing.T) {
 		t.Errorf("a record of %d bytes took %d of memory, and %d of frames", len(r.Raw), held, w.bytes)
 	}
 }
+
+func TestQueuedPartsAreNotAskedForAgain(t *testing.T) {
+	w, r := newWorld(t, 2), redaction(0, 20_000)
+	w.link(0, 1)
+	w.within(time.Minute, "agreement", w.agree)
+	w.rate = 6
+	w.give(0, r)
+	if w.within(time.Minute, "the record", func() bool { return w.members[1].Has(r.ID) }); w.bytes > 2*len(r.Raw) {
+		t.Errorf("a record of %d bytes took %d", len(r.Raw), w.bytes)
+	}
+}

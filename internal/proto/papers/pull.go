@@ -167,7 +167,15 @@ func (e *Exchange) receivePart(now mono.Time, from *mesh.Peer, f frame.Part) {
 		if len(d.raw) == f.Size && d.due[f.Index] != mono.Never {
 			copy(d.raw[f.Index*frame.PartLen:], f.Data)
 			d.due[f.Index], d.came, j.heardAt, e.due = mono.Never, d.came+1, now, now
+			d.putOff(f.Index, now.Add(retryPause(from, 0)))
 		}
+	}
+}
+
+// putOff gives the parts that were asked for after one more time, since they are most likely queued behind it.
+func (d *download) putOff(after int, until mono.Time) {
+	for i := after + 1; i < len(d.due) && d.due[i] != mono.LongAgo; i++ {
+		d.due[i] = max(d.due[i], until)
 	}
 }
 
