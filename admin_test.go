@@ -3,13 +3,17 @@ package skein_test
 import (
 	"bytes"
 	"context"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/net/session"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
@@ -161,4 +165,30 @@ func TestANewcomerWritesUnderItsLatestInvite(t *testing.T) {
 	if shown := shownBy(mod); !slices.Equal(shown, []string{"hello"}) {
 		t.Errorf("the moderator has %q", shown)
 	}
+}
+
+// oneLink is a socket that drops the packets of links to all but one address, once that is set. Visits pass.
+type oneLink struct {
+	skein.Conn
+	to atomic.Pointer[netip.AddrPort]
+}
+
+func (c *oneLink) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error) {
+	if only := c.to.Load(); only != nil && to != *only && !session.Owns(packet) {
+		return len(packet), nil
+	}
+	return c.Conn.WriteToUDPAddrPort(packet, to)
+}
+
+func TestARevocationInAKeptChannelNeedsAKeepersJoins(t *testing.T) {
+	t.Parallel()
+	ctx, conn := Context(t), &oneLink{Conn: Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))}
+	mod := Must(Open(t, t.TempDir(), skein.Options{Conn: conn}).CreateOwned("", "club", OwnerKey, nil))
+	inv := mod.Invite()
+	Check(Join(t, inv).Sync(ctx))
+	conn.to.Store(new(mod.Status().Neighbours[0].Addr))
+	Check(mod.AttachFleet(ctx, StartFleet(t, "").Pass))
+	wantRefusal(t, "a revocation on a phone's word", mod.Admin().Revoke(aSecond(t), inv.Key()), skein.ErrPartial)
+	conn.to.Store(nil)
+	Eventually(t, "the revocation", func() bool { return mod.Admin().Revoke(ctx, inv.Key()) == nil })
 }

@@ -20,6 +20,9 @@ import (
 // outlasts the link to a neighbour that has vanished.
 const catchUpWait, longCatchUpWait = 4 * time.Second, 15 * time.Second
 
+// keeperPoll is how often a revocation looks for its link to a keeper.
+const keeperPoll = 250 * time.Millisecond
+
 // moderator is a channel as one call of an [Admin] sees it. It implements [moderate.Node].
 type moderator struct {
 	Admin
@@ -116,6 +119,9 @@ func (c *Channel) catchUp(ctx context.Context, joins bool) string {
 	if err != nil {
 		return why
 	}
+	if joins && basis == ByKeepers && !c.linkKeeper(ctx) {
+		return "it has yet to hear from the keepers who has joined"
+	}
 	for status := range c.Watch(ctx) {
 		switch {
 		case !status.Synced:
@@ -130,6 +136,20 @@ func (c *Channel) catchUp(ctx context.Context, joins bool) string {
 		}
 	}
 	return why
+}
+
+// linkKeeper waits for a link to one, since a visit brings only the joins of authors.
+func (c *Channel) linkKeeper(ctx context.Context) (linked bool) {
+	for tick := time.Tick(keeperPoll); ctx.Err() == nil; <-tick {
+		err := c.with(func(now mono.Time) error {
+			linked = c.inner.LinkKeeper(now)
+			return nil
+		})
+		if linked || err != nil {
+			break
+		}
+	}
+	return linked
 }
 
 func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header, whole bool, err error) {

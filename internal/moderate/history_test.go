@@ -267,3 +267,8 @@ func TestACallHasItsEffectAndHarmsNobodyElse(t *testing.T) {
 		t.Error("some kind of call was never done, partial or refused")
 	}
 }
+
+// An owner that was cut off raised a key, heard of a further mute, raised it again, and took that for a check.
+func TestAHistoryThatOnceFailed(t *testing.T) {
+	(&history{newWorld(7012579), t, map[string]int{}}).run()
+}

@@ -48,8 +48,8 @@ func (c *RoleChange) Run(n Node) error {
 	if unsure, err := c.round(n); !unsure || err != nil {
 		return err
 	}
-	if _, err := c.round(n); err != nil { // the key itself may answer now
-		return fmt.Errorf("%w; it has raised the key, which may have a higher role elsewhere", err)
+	if unsure, err := c.round(n); unsure || err != nil { // the key itself may answer now
+		return fmt.Errorf("%w; it has raised the key, which may have a higher role elsewhere", cmp.Or(err, ErrPartial))
 	}
 	return nil
 }

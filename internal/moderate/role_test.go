@@ -81,3 +81,35 @@ func TestACallSaysThatAnotherHasOvertakenIt(t *testing.T) {
 	}
 	run(t, c, moderate.RoleChange{Key: sam.key}, moderate.ErrPartial)
 }
+
+func TestABanFromANodeThatIsBehindIsNotTheOneThatWasLifted(t *testing.T) {
+	w, ann, bob, sam := club()
+	ban := moderate.RoleChange{Key: sam.key, Partial: true}
+	run(t, w.caller(ann, owner), ban, nil)
+	run(t, w.caller(ann, owner), moderate.RoleChange{Key: sam.key, Role: record.Writer}, nil)
+	if run(t, w.caller(bob, owner), ban, nil); w.confirmed.Admits(sam.key) {
+		t.Error("the second ban has no effect")
+	}
+}
+
+func TestAPurgeThatMeetsAModeratorLeavesItsPostsStanding(t *testing.T) {
+	w, ann, bob, sam := club()
+	post := w.write(sam)
+	run(t, w.caller(bob, owner), moderate.RoleChange{Key: sam.key, Role: record.Moderator}, nil)
+	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Erase: true}, policy.ErrForbidden)
+	if !w.confirmed.Stands(post) || w.confirmed.Redacted(post) || w.confirmed.role(sam.key) != record.Moderator {
+		t.Error("a purge that was refused has had an effect")
+	}
+}
+
+func TestARedactionFindsOutWhoWroteAPostThatItLacks(t *testing.T) {
+	for role, want := range map[record.Role]error{record.Writer: nil, record.Moderator: policy.ErrForbidden} {
+		w, ann, bob, sam := club()
+		run(t, w.caller(sam, owner), moderate.RoleChange{Key: sam.key, Role: record.Moderator}, nil)
+		post := w.write(sam)
+		run(t, w.caller(bob, owner), moderate.RoleChange{Key: sam.key, Role: role}, nil)
+		if err := (moderate.Redaction{post.Post}).Run(w.caller(ann, ann.key)); !errors.Is(err, want) || w.confirmed.Redacted(post) != (want == nil) {
+			t.Errorf("with an author of role %d: got %v, and erased is %t", role, err, w.confirmed.Redacted(post))
+		}
+	}
+}

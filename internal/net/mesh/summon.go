@@ -42,6 +42,15 @@ func (g *Group) Summon(now mono.Time, on bool) {
 	s.on = on
 }
 
+// SummonAt dials those of some servers that the group has no link to.
+func (g *Group) SummonAt(now mono.Time, addrs []netip.AddrPort) {
+	for _, addr := range addrs {
+		if addr = wire.Unmap(addr); g.find(func(p *Peer) bool { return p.Addr == addr }) == nil {
+			g.summon(now, addr)
+		}
+	}
+}
+
 // Reserve adds addresses that are dialled only in a summons, or as a last resort.
 func (g *Group) Reserve(addrs []netip.AddrPort) {
 	for _, addr := range addrs {
