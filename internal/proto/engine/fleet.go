@@ -90,7 +90,7 @@ func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
 	}
 }
 
-func (v *visited) Conceded() bool { return v.herald.Conceded() }
+func (v *visited) Conceded() bool { return v.herald.Conceded(v.Now()) }
 
 // ShowFleet tells the channel's roll and its neighbours of its list.
 func (c *Channel) ShowFleet() {

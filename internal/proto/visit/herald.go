@@ -15,6 +15,9 @@ import (
 // A neighbour that lacks the list is told again after firstRetelling, and then ever more rarely.
 const firstRetelling, rarestRetelling = 300 * time.Millisecond, 5 * time.Minute
 
+// concedeFor is how long a keeper summons its visitors after it has last heard of a better fleet, which may be gone.
+const concedeFor = 24 * time.Hour
+
 // Edition names a list. The zero value stands for none.
 type Edition struct {
 	Fleet  wire.Key
@@ -49,8 +52,9 @@ type Herald struct {
 	telling bool
 	due     mono.Time
 	pause   time.Duration
-	// winner, unless nil, names a fleet that has won the channel from this keeper's.
+	// winner, unless nil, names a fleet that has won the channel from this keeper's. It was last named at wonAt.
 	winner *frame.Fleet
+	wonAt  mono.Time
 }
 
 type hearing struct {
@@ -106,7 +110,7 @@ func (h *Herald) Receive(now mono.Time, out pace.Sender, from *mesh.Peer, f fram
 // keeper passes it on to each phone that still has its own. Otherwise those that only visit would never hear of it.
 func (h *Herald) Concede(now mono.Time, out pace.Sender, from *mesh.Peer, f frame.Fleet, own *fleet.List, mayKeep func(wire.Key) bool) {
 	if f.Key != own.Fleet && len(f.Keepers) > 0 && (Edition{f.Key, f.Number}).Beats(EditionOf(own)) && mayKeep(f.Key) {
-		h.winner = &frame.Fleet{Key: f.Key, Number: f.Number, Keepers: f.Keepers}
+		h.winner, h.wonAt = &frame.Fleet{Key: f.Key, Number: f.Number, Keepers: f.Keepers}, now
 	}
 	switch {
 	case h.winner == nil:
@@ -117,8 +121,10 @@ func (h *Herald) Concede(now mono.Time, out pace.Sender, from *mesh.Peer, f fram
 	}
 }
 
-// Conceded reports whether there is such a fleet.
-func (h *Herald) Conceded() bool { return h.winner != nil }
+// Conceded reports whether such a fleet has been named lately.
+func (h *Herald) Conceded(now mono.Time) bool {
+	return h.winner != nil && now.Sub(h.wonAt) < concedeFor
+}
 
 func send(now mono.Time, out pace.Sender, to *mesh.Peer, f frame.Fleet) {
 	out.Send(now, to, pace.Terms{Life: time.Second, Key: pace.Key(frame.KindFleet, 0)}, f.Append(nil))
