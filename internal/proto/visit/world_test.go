@@ -75,6 +75,10 @@ type node struct {
 	unkept  []*wire.Bundle
 	logged  int64
 	spare   Spare
+	thin    bool
+	// downlink is in bytes a second, or 0 for no limit. The line is free at freeAt.
+	downlink int
+	freeAt   mono.Time
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -108,8 +112,24 @@ func (w *world) phone() *node {
 
 func (n *node) send(to netip.AddrPort, data []byte) {
 	if n.sent, n.bytes = n.sent+1, n.bytes+len(data); !n.dead && n.w.rand.Float64() >= n.w.loss {
-		n.w.air = append(n.w.air, packet{n.w.now.Add(trip / 2), n, n.w.nodes[to.Port()], slices.Clone(data)})
+		n.w.launch(packet{n.w.now.Add(trip / 2), n, n.w.nodes[to.Port()], slices.Clone(data)})
 	}
+}
+
+// launch queues a packet at its receiver's downlink, for up to two round trips.
+func (w *world) launch(p packet) {
+	if p.to.downlink > 0 {
+		if p.to.freeAt.Sub(p.at) > 2*trip {
+			return
+		}
+		p.at = max(p.at, p.to.freeAt).Add(time.Duration(len(p.data)) * time.Second / time.Duration(p.to.downlink))
+		p.to.freeAt = p.at
+	}
+	at := len(w.air)
+	for at > 0 && w.air[at-1].at > p.at {
+		at--
+	}
+	w.air = slices.Insert(w.air, at, p)
 }
 
 func (w *world) step() (next mono.Time) {
@@ -274,6 +294,8 @@ func (n *node) TakeBranch(from wire.Key, raws [][]byte, _ []wire.ID, done func(m
 	n.Take(from, raws, done)
 }
 
+func (n *node) Thin() bool                                { return n.thin }
+func (n *node) SetThin(thin bool)                         { n.thin = thin }
 func (n *node) OnDisk(id wire.ID) bool                    { return n.Has(id) }
 func (n *node) Passed() []wire.ID                         { return nil }
 func (n *node) Offered(wire.ID)                           {}
