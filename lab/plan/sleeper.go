@@ -15,6 +15,8 @@ const (
 	LastWakeWithin = 30 * time.Second
 	// firstSleepLead is how long before that period they first fall asleep.
 	firstSleepLead = time.Second
+	// While a run settles, brief sleepers look within beatSpread of about every other settleBeat, so that any two often meet.
+	settleBeat, beatSpread = 12 * time.Second, 500 * time.Millisecond
 )
 
 // Turn is something that a sleeper does of its own accord.
@@ -61,13 +63,18 @@ func (p *Plan) NewSleeper(phone int) *Sleeper {
 	z.pushes = p.rand(forPushes, phone)
 	z.sleepAt = max(s.Start().Add(-firstSleepLead), p.StartOf(phone)+1)
 	z.lastWakeAt = s.End().Add(between(z.spans, scenario.Range[time.Duration]{High: LastWakeWithin}))
-	z.drawLook()
+	if z.drawLook(); z.spec.Brief {
+		z.lastWakeAt = mono.Never
+	}
 	return z
 }
 
 func (z *Sleeper) drawLook() {
 	if gap := z.looks.ExpFloat64() * float64(z.spec.LookEvery); gap < float64(z.end.Sub(z.lookAt)) {
 		z.lookAt = z.lookAt.Add(time.Duration(gap))
+	} else if z.spec.Brief {
+		beats := max(0, z.lookAt.Sub(z.end))/settleBeat + time.Duration(1+z.looks.IntN(3))
+		z.lookAt = z.end.Add(beats*settleBeat + time.Duration(z.looks.Int64N(int64(beatSpread))))
 	} else {
 		z.lookAt = mono.Never
 	}
@@ -103,7 +110,10 @@ func (z *Sleeper) Turn(now mono.Time) Turn {
 
 // Rouse wakes the phone, or keeps it awake, as a send does.
 func (z *Sleeper) Rouse(now mono.Time) {
-	if z.asleep, z.sleepAt = false, now.Add(between(z.spans, z.spec.AwakeFor)); z.sleepAt >= z.end {
+	if z.spec.Brief && !z.asleep {
+		return
+	}
+	if z.asleep, z.sleepAt = false, now.Add(between(z.spans, z.spec.AwakeFor)); z.sleepAt >= z.end && !z.spec.Brief {
 		z.sleepAt = mono.Never
 	}
 }

@@ -98,16 +98,30 @@ func (z *sleeper) fallAsleep(now mono.Time, cold bool) {
 		m.node.Sleep(m.mono())
 		m.settle()
 	}
-	m.at(now.Add(plan.SleepLag), func(mono.Time) {
+	m.at(now.Add(plan.SleepLag), func(at mono.Time) {
 		if !z.napping || z.sleptAt != now {
 			return
 		}
 		if m.muted = true; cold && m.node != nil {
-			m.stop()
-			z.cold = true
-			z.cue()
+			z.endProcess(at)
 		}
 	})
+}
+
+// endProcess starts a brief sleeper's node again at once, asleep, since a run is judged by running nodes.
+func (z *sleeper) endProcess(now mono.Time) {
+	z.m.stop()
+	if z.cold = !z.m.run.scenario.Sleep.Brief; !z.cold {
+		z.bootAsleep(now)
+	}
+	z.cue()
+}
+
+func (z *sleeper) bootAsleep(now mono.Time) {
+	m := z.m
+	m.config.Asleep = m.run.scenario.Keepers > 0 // so that it begins with a visit to them
+	m.boot(now)
+	m.config.Asleep = false
 }
 
 // endNap lets packets pass again. To the judge the phone sleeps on until all its channels are awake.
@@ -123,9 +137,7 @@ func (z *sleeper) endNap(now mono.Time, whole bool) {
 func (z *sleeper) wake(now mono.Time) {
 	m, cold := z.m, z.cold
 	if z.endNap(now, true); cold {
-		m.config.Asleep = m.run.scenario.Keepers > 0 // so that it begins with a visit to them
-		m.boot(now)
-		m.config.Asleep = false
+		z.bootAsleep(now)
 	}
 	if m.node != nil && m.node.Asleep() {
 		m.node.Wake(m.mono())
@@ -236,8 +248,10 @@ func (z *sleeper) opened() {
 
 func (z *sleeper) isCold() bool { return z != nil && z.cold }
 
-// busy reports whether the phone has yet to wake for good, or to finish a look.
-func (z *sleeper) busy() bool { return z != nil && (z.Next() != mono.Never || len(z.looks) > 0) }
+// busy reports whether the phone has yet to wake for good, or to finish a look. A brief sleeper never does.
+func (z *sleeper) busy() bool {
+	return z != nil && !z.m.run.scenario.Sleep.Brief && (z.Next() != mono.Never || len(z.looks) > 0)
+}
 
 // sleptSince reports whether the phone has been asleep at any time since then.
 func (z *sleeper) sleptSince(then mono.Time) bool {

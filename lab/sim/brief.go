@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/lab/scenario"
+)
+
+// This file has the runs whose sleepers never stay awake, and what else only they draw: keepers' quotas and retention, a fleet
+// that is attached while members are away, and outages of all keepers.
+
+// briefSettle gives a phone that is awake for a tenth of the time a few searches.
+const briefSettle = 40 * time.Minute
+
+// Keeping is the part of a Chaos that limits what keepers hold.
+type Keeping struct {
+	// AttachAt, unless zero, is when in the sending period one member of each channel attaches the fleet. No other does.
+	AttachAt time.Duration
+	// Quota, unless zero, is the size from which keepers refuse a channel's messages. The operator lifts it at LiftAt, unless that is zero.
+	Quota  int64
+	LiftAt time.Duration
+	// RetainBytes and RetainAge are the keepers' limits.
+	RetainBytes int64
+	RetainAge   time.Duration
+}
+
+// brief follows the drawing of the fleet.
+func (d dice) brief(s *scenario.Scenario, chaos *Chaos) {
+	longest := d.span(3*time.Second, 6*time.Second)
+	s.Settle, s.Sleep = briefSettle, scenario.Sleep{
+		Share: min(1, d.scale(0.5, 2)), LookEvery: d.span(8*time.Second, time.Minute), ColdShare: sometimes(d, 0.7, min(1, 1.5*d.Float64())),
+		AwakeFor: scenario.Range[time.Duration]{Low: longest / 2, High: longest}, Brief: true,
+	}
+	chaos.Leaves, chaos.Exodus, chaos.Goodbyes = 0, false, false
+	k := &chaos.Keeping
+	k.AttachAt = sometimes(d, 0.3, d.span(s.Duration/10, s.Duration))
+	switch d.IntN(6) {
+	case 0:
+		k.Quota, k.LiftAt = int64(d.scale(2e4, 2e5)), sometimes(d, 0.6, d.span(s.Duration/2, 3*s.Duration))
+	case 1:
+		k.RetainBytes = int64(d.scale(2e3, 1e5))
+	case 2:
+		k.RetainAge = d.span(s.Duration/10, s.Duration)
+	}
+	if d.chance(0.4) {
+		s.Faults = append(s.Faults, scenario.Fault{
+			Kind: scenario.Offline, Who: scenario.Keepers, Count: s.Keepers, At: d.span(s.Duration/20, s.Duration/2), For: upTo(d.span(s.Duration/2, 2*s.Duration)),
+		})
+	}
+	if chaos.Damage == 0 && d.chance(0.3) {
+		s.Faults = append(s.Faults, d.destruction(s)...)
+		chaos.GivesUp, chaos.GiveUpAfter = d.Float64(), d.span(100*time.Millisecond, time.Minute)
+	}
+}
+
+// attaches reports whether the app attaches the fleet to a channel that has none.
+func (m *member) attaches(s *seat) bool {
+	at := m.run.chaos.AttachAt
+	if at == 0 {
+		return true
+	}
+	first := slices.IndexFunc(s.members, func(phone int32) bool { return m.run.schedule.Remains(int(phone)) })
+	return first >= 0 && int(s.members[first]) == m.index && m.clock >= m.run.scenario.Start().Add(at)
+}
+
+// planAttach has a running app attach at that time. One that is down does so when it starts.
+func (c *chaos) planAttach() {
+	m := c.m
+	var attach func(now mono.Time)
+	attach = func(now mono.Time) {
+		if m.frozen {
+			m.at(now.Add(time.Second), attach)
+		} else if m.node != nil {
+			for i := range m.seats {
+				m.attachFleet(&m.seats[i])
+			}
+			m.settle()
+		}
+	}
+	if c.AttachAt > 0 {
+		m.at(m.run.scenario.Start().Add(c.AttachAt), attach)
+	}
+}
