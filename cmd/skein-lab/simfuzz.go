@@ -33,10 +33,11 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
 	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
 	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
+	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Owned: *owned, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, MockCiphers: *mockCiphers}
 	if *attached {
 		draw.Owned, draw.Keepers, draw.Attached = true, true, true
 	}
@@ -90,6 +91,9 @@ func replayFlags(draw sim.Drawing) string {
 	if draw.NoRetries {
 		flags += " --no-retries"
 	}
+	if draw.Brief {
+		flags += " --brief"
+	}
 	if draw.Keepers {
 		flags += " --keepers"
 	}
@@ -104,7 +108,7 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
 				seed, draw := first+n-1, draw
-				draw.Keepers = draw.Keepers || seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun
+				draw.Keepers = draw.Keepers || seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun && !draw.Brief
 				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)

@@ -67,6 +67,7 @@ type Chaos struct {
 	FleetChanges int
 	// KeeperMbit, unless 0, is the uplink that keepers are told they have. With a thin one, members help each other.
 	KeeperMbit float64
+	Keeping
 	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans, and
 	// with Revokes about two of them revoke the invite.
 	Moderates     float64
@@ -107,6 +108,7 @@ func newChaos(m *member, c Chaos) *chaos {
 	}
 	ch.planAbsence()
 	ch.planModeration()
+	ch.planAttach()
 	if c.Twins && m.index == 1 {
 		m.keySeed = m.run.plan.KeySeed(0)
 	}
