@@ -31,7 +31,7 @@ func (g *Guest) Attach(pass fleet.Pass, introducers []string, expectant bool, do
 		a.pass.List = g.list
 	}
 	// The keepers that an invite names may all have been replaced since, so only the fleet can tell whether they were its own.
-	strange := len(g.config.Settings.Keepers) > 0 && !g.named(pass.List.Keepers)
+	strange := len(g.config.Settings.Keepers) > 0 && !g.named(pass.List.Keepers) && !g.config.Guard.RulesOutFleet()
 	switch err := a.check(); {
 	case err != nil:
 		a.end(err)

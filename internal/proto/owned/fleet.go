@@ -95,6 +95,11 @@ func (g *Guard) NamesOtherFleet(key wire.Key) bool {
 	return t.exceeded(max(t.of(key), presumed))
 }
 
+// RulesOutFleet reports whether the member has been up to date, and its records name no fleet.
+func (g *Guard) RulesOutFleet() bool {
+	return g != nil && !g.config.Settings.Joining && !titlesOf(g.book.State).exceeded(granted)
+}
+
 // FleetGrant returns what drafts the Grant that makes a key the channel's fleet, unless it has one.
 func (g *Guard) FleetGrant(key wire.Key) func(policy.Signer) ([]record.Draft, error) {
 	return func(s policy.Signer) ([]record.Draft, error) {

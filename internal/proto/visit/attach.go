@@ -37,8 +37,8 @@ func (a *attachment) read(seat int, answer *wire.Reader) progress {
 	}
 	unsaved, more, digest, question := answer.Byte() == 1, answer.Byte() == 1, answer.Uint64(), answer.Sized()
 	// They may differ for good in what the keeper has refused, or in what only the keeper has.
-	if answer.Err() == nil && digest != a.papers.Digest() && (more || a.questions[seat] == nil) {
-		a.questions[seat] = question
+	first := a.questions[seat] == nil
+	if a.questions[seat] = question; answer.Err() == nil && digest != a.papers.Digest() && (more || first) {
 		return wantsMore
 	}
 	if unsaved {
