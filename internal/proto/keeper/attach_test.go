@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // rival starts a second fleet, whose key is lower than the world's.
@@ -116,17 +118,19 @@ func TestKeepersThatWereToldAnotherOwnerGetNoRole(t *testing.T) {
 	w := newUnattachedWorld(t)
 	eve, pass := w.newNode(), w.pass(fleet.Admission{Account: "app"})
 	eve.start()
-	eve.force(fleet.Ticket{Secret: w.ownership.Secret().Link(), Token: pass.Token, Owner: eve.Key()})
+	_ = eve.force(fleet.Ticket{Secret: w.ownership.Secret().Link(), Token: pass.Token, Owner: eve.Key()})
 	w.setRole(w.list.Fleet, record.Reader)
-	if err := w.mod.attach(pass); !errors.Is(err, fleet.Barred) || w.mod.Visits() {
+	err := w.mod.attach(pass)
+	if !errors.Is(err, fleet.Barred) || w.mod.Visits() {
 		t.Errorf("the attach gives %v", err)
 	}
+	unmet.Bound(t, err == nil, "a moderator should be able to attach a fleet that was told another owner, and gets: %v", err)
 }
 
 func TestAFleetWithAnUnmarkedGrantIsKept(t *testing.T) {
 	w := newUnattachedWorld(t)
 	w.mod.Moderate(w.now, nil, func(s policy.Signer) ([]record.Draft, error) { return s.Grant(w.list.Fleet, record.Reader) }, func(err error) { must(0, err) })
-	w.mod.phone.force(fleet.Ticket{Secret: w.ownership.Secret().Link(), Token: w.pass(fleet.Admission{Account: "app"}).Token, Owner: w.ownership.Owner})
+	_ = w.mod.phone.force(fleet.Ticket{Secret: w.ownership.Secret().Link(), Token: w.pass(fleet.Admission{Account: "app"}).Token, Owner: w.ownership.Owner})
 	w.mod = w.mod.restartWith(w.list)
 	w.run(15 * time.Second)
 	id := w.mod.keep("welcome")
@@ -166,4 +170,38 @@ func TestANewcomerAttachesOnlyTheFleetThatItsInviteMeans(t *testing.T) {
 	if err := bob.attach(w.pass(fleet.Admission{Account: "app"})); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestKeepersThatHaveLostTheChannelTellTheirVisitors(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	w.run(15 * time.Second)
+	ann.phone.Sleep(w.now)
+	other, _ := w.rival()
+	bob := w.join(1)
+	must(0, bob.attach(other))
+	settings := bob.Settings()
+	settings.Members = []netip.AddrPort{w.keepers[0].addr, w.keepers[1].addr}
+	bob.phone.Join(w.now, settings, func(c *engine.Channel, err error) { must(c, err) })
+	w.run(10 * time.Second)
+	bob.phone.Sleep(w.now)
+	ann.phone.Wake(w.now)
+	w.within(2*time.Second, "the news", func() bool { return ann.fleetKey() == other.List.Fleet })
+}
+
+func TestAModeratorWhoseInviteNamesABannedFleetAttachesAnother(t *testing.T) {
+	w := newOwnedWorld(t)
+	other, _ := w.rival()
+	w.setRole(w.list.Fleet, record.None)
+	bob := w.neighbour()
+	settings := bob.Settings()
+	settings.Keepers = w.list.Keepers
+	bob.phone.Join(w.now, settings, func(c *engine.Channel, err error) { must(c, err) })
+	appoint := func(s policy.Signer) ([]record.Draft, error) { return s.Grant(bob.phone.Key(), record.Moderator) }
+	w.mod.Moderate(w.now, ed25519.NewKeyFromSeed(slices.Repeat([]byte{200}, 32)), appoint, func(err error) { must(0, err) })
+	w.run(2 * time.Second)
+	if err := bob.attach(other); err != nil {
+		t.Fatal(err)
+	}
+	w.mod.keep("with the new fleet")
 }
