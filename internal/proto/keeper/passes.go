@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -135,7 +136,8 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 		if refusal == 0 {
 			refusal = k.quotas.refusesAnother(k.List().Policy, p)
 		}
-		if refusal == 0 {
+		// A ticket's owner cannot be proved, so one that a sibling has stored comes first.
+		if refusal == 0 && (ticket.Secret.Traits()&wire.Owned == 0 || k.seats.View(id) != fleet.View{}) {
 			ticket.Spare = nil // it may have expired
 			k.open(ticket, p)
 		}

@@ -48,3 +48,13 @@ func TestEveryPassOutlastsAnAbsenceAndEveryDisk(t *testing.T) {
 		ann.keep("hello")
 	}
 }
+
+func TestAWipedKeeperTakesTheOwnerFromItsSiblings(t *testing.T) {
+	w := newOwnedWorld(t)
+	k := w.keepers[0]
+	k.wipe()
+	_ = k.keeper.AdmitTicket(fleet.Ticket{Secret: w.ownership.Secret(), Token: w.pass(fleet.Admission{Account: "app"}).Token, Owner: k.Key()})
+	if w.run(5 * time.Second); k.Channel(w.mod.ID()).Settings().Owned.Owner != w.ownership.Owner {
+		t.Error("a member has named the owner")
+	}
+}

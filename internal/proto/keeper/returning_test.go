@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/seat"
 )
 
 // absences are the ways in which a keeper can be away. Each returns what brings it back.
@@ -189,4 +190,32 @@ func TestAKeeperThatCannotStoreTheListIsFenced(t *testing.T) {
 	}
 	w.keepers[1].start()
 	ann.keep("hello")
+}
+
+func TestKeepersThatMayHaveLostABanServeNobodyUntilTheLossIsAccepted(t *testing.T) {
+	w := newOwnedWorld(t)
+	spammer, k := w.sleeper(), w.keepers[0]
+	k.Node = nil
+	w.setRole(spammer.phone.Key(), record.None)
+	w.mod.phone.Node = nil
+	w.keepers[1].wipe()
+	w.keepers[2].wipe()
+	k.start()
+	serves := func() bool { return k.Channel(spammer.ID()).Hosted().Serves(spammer.phone.Key()) }
+	if w.run(5 * time.Second); serves() {
+		t.Fatal("the banned member is served")
+	}
+	k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+	w.within(time.Second, "the service", serves)
+}
+
+func TestAKeeperWhoseClockHasStoodStillDoesNotTrustItsLease(t *testing.T) {
+	w := newOwnedWorld(t)
+	k := w.keepers[0]
+	serves := func() bool { return k.Channel(w.mod.ID()).Hosted().Serves(w.mod.phone.Key()) }
+	k.skew = time.Minute
+	if k.NoticeSleep(w.now); serves() {
+		t.Fatal("it serves by what it knew a minute ago")
+	}
+	w.within(time.Second, "the service", serves)
 }
