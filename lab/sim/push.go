@@ -22,13 +22,14 @@ func (k *pushService) Post(p pushes.Push) pushes.Outcome {
 		return pushes.Sent // it has been trimmed since
 	}
 	seq, at := room.lineage.number(p.ID, plan.Identify(run.scenario.Seed, room.index, textOf(room.box, entry.Message))), k.clock
+	wrong := (*keeperHost)(k).checkPush(room, phone, entry.Message)
 	k.world.later(k.host, func() error {
 		z := run.members[phone].sleeper
 		delay, lost := z.Push()
 		if k.recorder.Pushed(at, room.index, phone, seq, delay); !lost {
 			z.m.at(max(at.Add(delay), k.world.now), func(now mono.Time) { z.pushed(now, room.index) })
 		}
-		return nil
+		return wrong
 	})
 	return pushes.Sent
 }
