@@ -232,11 +232,26 @@ func TestNoInterleavingHidesAKeptMessage(t *testing.T) {
 	}
 }
 
+// excuseSuspicions accepts the loss where two disks are whole, and all that is in doubt is whether one of those is old.
+func excuseSuspicions(w *world) {
+	for _, k := range w.keepers {
+		if k.seats == nil || k.seats.Status(w.now).Stuck == 0 {
+			continue
+		}
+		i := fleet.ShardOf(room)
+		sh := &k.seats.shards[i]
+		whole := []bool{k.seats.whole(i, sh), sh.siblings[0].whole.has(i), sh.siblings[1].whole.has(i)}
+		if len(slices.DeleteFunc(whole, func(is bool) bool { return !is })) == fleet.Quorum {
+			k.seats.Serve(w.now, w.list.Fleet, AcceptLossRequest())
+		}
+	}
+}
+
 func interleave(t *testing.T, seed uint64) (kept int) {
 	w := newWorld(t, seed, 3)
 	seated, snapshots := slices.Clone(w.keepers), map[*keeper]disk{}
-	var receipts, denials []map[word]bool
-	var hurt *keeper // whose disk is lost or old, until it is ready again
+	receipts, denials := make([]map[word]bool, 1), make([]map[word]bool, 1) // by height, which begins at 1
+	var hurt *keeper                                                        // whose disk is lost or old, until it is ready again
 	calm, share := 12<<w.rand.IntN(4), 0.2+0.8*w.rand.Float64()
 	for range 600 {
 		seat := w.rand.IntN(3)
@@ -264,15 +279,16 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 			seated[seat] = hurt
 		}
 		w.turn(time.Duration(w.rand.Int64N(int64(time.Second))), share)
+		excuseSuspicions(w)
 		if hurt != nil && hurt.seats != nil && hurt.seats.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready }) == 1<<fleet.Shards-1 && hurt.record.Whole == hurt.seats.record.Whole {
 			hurt = nil
 		}
 		// Each turn has a new message, and authors' retries of the last few reach keepers at random.
 		receipts, denials = append(receipts, map[word]bool{}), append(denials, map[word]bool{})
-		w.retainFrom = max(0, len(receipts)-40)
+		w.retainFrom = max(1, len(receipts)-40)
 		for _, k := range w.keepers {
 			if k.seats != nil {
-				k.store(room, wire.ID{Height: uint64(max(0, len(receipts)-1-w.rand.IntN(1+w.rand.IntN(30))))})
+				k.store(room, wire.ID{Height: uint64(max(1, len(receipts)-1-w.rand.IntN(1+w.rand.IntN(30))))})
 			}
 		}
 		for m := w.retainFrom; m < len(receipts); m++ {
@@ -296,7 +312,10 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 			k.start()
 		}
 	}
-	w.run(5 * time.Second)
+	for range 5 {
+		excuseSuspicions(w)
+		w.run(time.Second)
+	}
 	for _, k := range seated {
 		if !k.view(room).Agrees(seated[0].view(room)) {
 			t.Fatalf("seed %d: the fleet has not healed: %+v", seed, k.seats.Status(w.now))
