@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,10 +11,10 @@ import (
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
-// failReads makes the files whose names end so unreadable.
-func (n *node) failReads(suffix string) {
+// failReads makes the files with that in their names unreadable.
+func (n *node) failReads(part string) {
 	n.disk.SetHook(func(op memdisk.Op, name string) error {
-		if (op == memdisk.OpOpen || op == memdisk.OpRead) && strings.HasSuffix(name, suffix) {
+		if (op == memdisk.OpOpen || op == memdisk.OpRead) && strings.Contains(name, part) {
 			return errors.New("input/output error")
 		}
 		return nil
@@ -69,12 +68,11 @@ func TestKeepersThatHaveMendedTheirLogsCountAsWholeAtARestart(t *testing.T) {
 	ann.phone.Sleep(w.now)
 	bob.phone.Sleep(w.now)
 	for _, k := range w.keepers[:2] {
-		for _, name := range slices.DeleteFunc(k.disk.Files(), func(name string) bool { return !strings.HasSuffix(name, ".log") }) {
-			must(0, k.disk.Remove(name))
-		}
+		k.failReads(".heads")
 		if k.start(); k.Channel(ann.ID()).Recovering() == "" {
-			t.Fatal("it has noticed no loss", k.disk.Files())
+			t.Fatal("it suspects no loss")
 		}
+		k.disk.SetHook(nil)
 		w.within(5*time.Second, "the refill", k.ready)
 	}
 	w.run(time.Minute)
