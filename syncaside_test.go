@@ -12,6 +12,7 @@ func TestANodesSyncFailsForAChannelThatIsSetAside(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
 	id := ann.Ruin()
+	Check(ann.Pause())
 	err := ann.Node.Sync(Context(t))
 	if failed, named := errors.AsType[*skein.ChannelError](err); !named || failed.Channel != id || !errors.Is(err, skein.ErrNotSynced) {
 		t.Errorf("Sync gives %v", err)
