@@ -26,10 +26,15 @@ const recalledEntries = 9216 / 2
 
 func (r *run) judging() judge.Options {
 	asleep := func(phone int, at mono.Time) bool {
+		if r.plan.Keeper(phone) {
+			return false
+		}
 		c := r.members[phone].chaos
 		return c.sleepsOn(at) || c.sleepsOn(at.Add(-linkTime))
 	}
-	outcast := func(channel, phone int, at mono.Time) bool { return r.rooms[channel].isOutcast(r.members[phone], at) }
+	outcast := func(channel, phone int, at mono.Time) bool {
+		return !r.plan.Keeper(phone) && r.rooms[channel].isOutcast(r.members[phone], at)
+	}
 	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{}), Asleep: asleep, Outcast: outcast}
 }
 
