@@ -94,6 +94,9 @@ func (f *keeperFleet) compareRecords(room *keptRoom, a, b holding) error {
 
 // unheeded reports whether a keeper lacks a ban of a key, or a redaction, that it must heed by some time.
 func (h holding) unheeded(room *keptRoom, key wire.Key, by mono.Time) bool {
+	if h.fleet.twoLost && h.view == (fleet.View{}) { // the record may have gone with those disks
+		return false
+	}
 	return slices.ContainsFunc(room.records, func(r keptRecord) bool {
 		concerns := r.Kind == record.Redact || r.Kind == record.Lower && (r.Subject == key || h.state.IsInvite(r.Subject))
 		return concerns && by.Sub(r.at) >= heedWithin && h.lacks(r)
@@ -122,6 +125,7 @@ func (k *keeperHost) checkPush(room *keptRoom, phone int, m *wire.Message) error
 		return nil
 	}
 	h := holding{keeperHost: k, channel: k.node.Channel(room.id)}
+	_, h.view, _ = k.inner.Seat(room.id)
 	h.state, _ = h.channel.Policy()
 	key := room.moderated.keyOf(k.fleet.run.members[phone])
 	if h.unheeded(room, key, k.clock) || h.state.Bars(key) || h.channel.Judge(policy.HeaderOf(m)) != (engine.Verdict{}) {

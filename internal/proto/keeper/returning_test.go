@@ -11,7 +11,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
-	"kestrel.example/skein/internal/proto/seat"
 )
 
 // absences are the ways in which a keeper can be away. Each returns what brings it back.
@@ -192,21 +191,17 @@ func TestAKeeperThatCannotStoreTheListIsFenced(t *testing.T) {
 	ann.keep("hello")
 }
 
-func TestKeepersThatMayHaveLostABanServeNobodyUntilTheLossIsAccepted(t *testing.T) {
+func TestStuckKeepersServeWhatTheyHave(t *testing.T) {
 	w := newOwnedWorld(t)
-	spammer, k := w.sleeper(), w.keepers[0]
-	k.Node = nil
-	w.setRole(spammer.phone.Key(), record.None)
+	bob := w.sleeper()
+	id := w.mod.keep("news")
+	w.run(time.Second)
 	w.mod.phone.Node = nil
+	w.keepers[0].start()
 	w.keepers[1].wipe()
 	w.keepers[2].wipe()
-	k.start()
-	serves := func() bool { return k.Channel(spammer.ID()).Hosted().Serves(spammer.phone.Key()) }
-	if w.run(5 * time.Second); serves() {
-		t.Fatal("the banned member is served")
-	}
-	k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
-	w.within(time.Second, "the service", serves)
+	bob.phone.Wake(w.now)
+	w.within(10*time.Second, "the message", func() bool { return bob.Had(id) })
 }
 
 func TestAKeeperWhoseClockHasStoodStillDoesNotTrustItsLease(t *testing.T) {
