@@ -69,10 +69,10 @@ func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 }
 
 // GiveUp gives up the IDs that are missing now, and no others.
-func (h *History) GiveUp(now mono.Time) { h.GiveUpIf(now, func(wire.ID) bool { return true }) }
+func (h *History) GiveUp(now mono.Time) { h.giveUpIf(now, func(wire.ID) bool { return true }) }
 
-// GiveUpIf is GiveUp for those that pass a test.
-func (h *History) GiveUpIf(now mono.Time, passes func(wire.ID) bool) {
+// giveUpIf is GiveUp for those that pass a test.
+func (h *History) giveUpIf(now mono.Time, passes func(wire.ID) bool) {
 	h.Changed()
 	h.giveUp(now, slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) || !passes(g.id) }), false)
 }

@@ -29,15 +29,15 @@ type Fleet interface {
 
 // word is one member's disclaimer of an ID.
 type word struct {
-	by      wire.Key
-	trimmed bool
+	by               wire.Key
+	trimmed, sibling bool
 }
 
 // Disclaimed takes the word of a keeper's visitor.
 func (h *History) Disclaimed(now mono.Time, by wire.Key, all []frame.Disclaimer) {
 	for _, d := range all {
 		if h.absent(d.ID) {
-			h.noteWord(d.ID, word{by, d.Trimmed})
+			h.noteWord(d.ID, word{by: by, trimmed: d.Trimmed})
 			h.reviewAt = min(h.reviewAt, now.Add(round))
 		}
 	}
@@ -65,7 +65,7 @@ func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 	for _, p := range peers {
 		switch stance, keeper := h.searcher.stanceOf(p, g.id), h.member.IsKeeper(p); {
 		case keeps && (stance == frame.Forgot || stance == frame.Passed || stance == frame.Unsure && keeper):
-			h.noteWord(g.id, word{p.Key, stance != frame.Passed})
+			h.noteWord(g.id, word{p.Key, stance != frame.Passed, keeper})
 			g.expired = g.expired || keeper && stance == frame.Forgot
 		case !keeps && keeper && (stance == frame.Passed || stance == frame.Unaware):
 			// That a keeper is past an ID is no app's decision. It leaves a newcomer to go by its other neighbours.
@@ -102,8 +102,14 @@ func (s *Searcher) shownTo(p *mesh.Peer, q *search) frame.Stance {
 // passDisclaimed passes the missing IDs that somebody has disclaimed.
 func (h *History) passDisclaimed(now mono.Time) {
 	if len(h.words) > 0 {
-		h.GiveUpIf(now, func(id wire.ID) bool { return h.words[id] != nil })
+		h.giveUpIf(now, func(id wire.ID) bool { return h.words[id] != nil && h.mayPass(id) })
 	}
+}
+
+// mayPass is false for a keeper that is still copying from its siblings, unless one of them has disclaimed the ID. They may have
+// given receipts for it, and be unable to serve it only for now.
+func (h *History) mayPass(id wire.ID) bool {
+	return !h.member.Refills() || slices.ContainsFunc(h.words[id], func(w word) bool { return w.sibling })
 }
 
 // takeWords decides what kind of gap a keeper passes, and forgets the words for it.

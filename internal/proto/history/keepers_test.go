@@ -19,6 +19,8 @@ func (a *actor) IsHole(wire.ID) bool { return false }
 
 func (a *actor) AuthorsBehind(wire.ID) int { return 1 }
 
+func (a *actor) Refills() bool { return false }
+
 // Older keepers say Passed to phones too.
 func TestAKeepersPassedIsNoConsent(t *testing.T) {
 	p, reader := newPlay(t, []wire.ID{{Height: 5}}, frame.Passed, frame.Passed)

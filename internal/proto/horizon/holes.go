@@ -64,7 +64,7 @@ func (h *Horizon) Declines(id wire.ID, trims bool) bool {
 
 // Disclaimer returns the member's word on an ID that a keeper lacks. It has none if it holds the ID or would wait for it.
 func (h *Horizon) Disclaimer(id wire.ID, trims bool) (_ frame.Disclaimer, ok bool) {
-	if h.store.Lookup(id) == store.Held || h.store.ReadFault() != nil || h.graph.Holds(id) || h.graph.Awaits(id) {
+	if h.store.Lookup(id) == store.Held || h.store.IsDamaged(id) || h.store.ReadFault() != nil || h.graph.Holds(id) || h.graph.Awaits(id) {
 		return frame.Disclaimer{}, false
 	}
 	skipped := h.settings.FromNow && id.Height < h.store.Waived().Start && !h.store.Had(id)

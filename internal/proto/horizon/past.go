@@ -19,8 +19,10 @@ func (h *Horizon) Stance(id wire.ID, trims bool, insists func() bool) frame.Stan
 		return frame.Passed
 	case verdict == store.Forgotten || h.store.GivenUp(id):
 		return frame.Forgot
-	case verdict == store.Unsure && h.store.ReadFault() != nil:
+	case verdict == store.Unsure && (h.store.ReadFault() != nil || h.keeps() && id.Height >= h.store.Horizon()): // damage may hide it
 		return frame.Insists
+	case h.keeps() && h.store.MayHaveShed(id) && !h.graph.Awaits(id):
+		return frame.Unsure
 	case verdict == store.Unsure || id.Height < max(h.store.Waived().Floor, h.store.Waived().Start, h.settings.GoneUnder):
 		return frame.Unsure
 	case insists():

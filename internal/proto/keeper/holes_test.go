@@ -201,3 +201,33 @@ func TestAReaderGivesNothingUpOnTheKeepersWord(t *testing.T) {
 		t.Errorf("Cy has skipped %d, and misses %v", cy.Status().Skipped, cy.Status().Missing)
 	}
 }
+
+func TestARefillPassesNothingThatASiblingHasLostToDamage(t *testing.T) {
+	w := newWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 400_000 }) // so that segments close early
+	ann := w.attached(1)
+	var ids []wire.ID
+	for range 30 {
+		ids = append(ids, ann.keep(strings.Repeat("a", 5000)))
+	}
+	w.run(2 * time.Second)
+	damaged, wiped, absent := w.keepers[0], w.keepers[1], w.keepers[2]
+	ann.phone.Node = nil
+	for _, name := range damaged.disk.Files() {
+		if strings.HasSuffix(name, "00000002.log") {
+			must(0, must(damaged.disk.Open(name)).Truncate(0))
+		}
+	}
+	damaged.start()
+	w.within(20*time.Second, "the restart", damaged.ready)
+	absent.Node = nil
+	w.run(8 * time.Second)
+	wiped.wipe()
+	if w.run(3 * time.Minute); wiped.ready() {
+		t.Fatal("it is ready without the segment")
+	}
+	absent.start()
+	w.within(2*time.Minute, "the refill", func() bool {
+		return wiped.ready() && !slices.ContainsFunc(ids, func(id wire.ID) bool { return w.holders(1, id) < 3 })
+	})
+}
