@@ -107,13 +107,8 @@ func (h *host) Take(id wire.ChannelID, from wire.Key, bundles [][]byte, expired 
 	}
 }
 
-// Fetch passes a missing ID that a linked sibling has delivered the heads without.
 func (h *host) Fetch(id wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
-	if c := h.channels[id]; !c.bars.links && c.FetchFrom(from, heads) {
-		c.PassMissing(func(waiting []*wire.Bundle) bool {
-			return slices.ContainsFunc(waiting, func(b *wire.Bundle) bool { return slices.Contains(heads, b.ID) })
-		})
-	}
+	h.channels[id].FetchFrom(from, heads)
 }
 
 func (h *host) Listed() {
