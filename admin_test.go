@@ -167,28 +167,59 @@ func TestANewcomerWritesUnderItsLatestInvite(t *testing.T) {
 	}
 }
 
-// oneLink is a socket that drops the packets of links to all but one address, once that is set. Visits pass.
-type oneLink struct {
+// fewLinks is a socket that drops the packets of links to all but some addresses, while those are set. Visits pass.
+type fewLinks struct {
 	skein.Conn
-	to atomic.Pointer[netip.AddrPort]
+	to atomic.Pointer[[]netip.AddrPort]
 }
 
-func (c *oneLink) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error) {
-	if only := c.to.Load(); only != nil && to != *only && !session.Owns(packet) {
+func (c *fewLinks) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error) {
+	if only := c.to.Load(); only != nil && !slices.Contains(*only, to) && !session.Owns(packet) {
 		return len(packet), nil
 	}
 	return c.Conn.WriteToUDPAddrPort(packet, to)
 }
 
+func moderatorWithFewLinks(t *testing.T) (*skein.Channel, *fewLinks) {
+	conn := &fewLinks{Conn: Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))}
+	return Must(Open(t, t.TempDir(), skein.Options{Conn: conn}).CreateOwned("", "club", OwnerKey, nil)), conn
+}
+
 func TestARevocationInAKeptChannelNeedsAKeepersJoins(t *testing.T) {
 	t.Parallel()
-	ctx, conn := Context(t), &oneLink{Conn: Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))}
-	mod := Must(Open(t, t.TempDir(), skein.Options{Conn: conn}).CreateOwned("", "club", OwnerKey, nil))
+	ctx := Context(t)
+	mod, conn := moderatorWithFewLinks(t)
 	inv := mod.Invite()
 	Check(Join(t, inv).Sync(ctx))
-	conn.to.Store(new(mod.Status().Neighbours[0].Addr))
+	conn.to.Store(&[]netip.AddrPort{mod.Status().Neighbours[0].Addr})
 	Check(mod.AttachFleet(ctx, StartFleet(t, "").Pass))
 	wantRefusal(t, "a revocation on a phone's word", mod.Admin().Revoke(aSecond(t), inv.Key()), skein.ErrPartial)
 	conn.to.Store(nil)
 	Eventually(t, "the revocation", func() bool { return mod.Admin().Revoke(ctx, inv.Key()) == nil })
+}
+
+func TestAMuteWaitsForAPostThatTheKeepersHaveRefused(t *testing.T) {
+	t.Parallel()
+	ctx, fleet := Context(t), StartFleet(t, "")
+	mod, conn := moderatorWithFewLinks(t)
+	Check(mod.AttachFleet(ctx, fleet.Pass))
+	Check(mod.WaitKept(ctx, Must(mod.Send(ctx, "", []byte("welcome")))))
+	var keepers []netip.AddrPort
+	for i, k := range fleet.Keepers {
+		keepers = append(keepers, netip.MustParseAddrPort(k.Addr()))
+		Check(k.Close())
+		full := Must(skein.OpenKeeper(fleet.Dirs[i], skein.Options{Listen: keepers[i].String()}, skein.KeeperOptions{MaxBytes: 1}))
+		t.Cleanup(func() { Check(full.Close()) })
+	}
+	conn.to.Store(&keepers)
+	inv := mod.Invite()
+	inv.Members = keepers
+	bob := Join(t, inv)
+	Check(bob.Sync(ctx))
+	Check(mod.Pause())
+	bob.Say("fine")
+	Eventually(t, "the refusal", func() bool { return bob.Status().Fleet.Error != "" })
+	Check(mod.Resume())
+	Eventually(t, "the keepers' links", func() bool { return mod.Sync(ctx) == nil && mod.Status().Synced })
+	wantRefusal(t, "the mute", mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Reader), skein.ErrPartial)
 }

@@ -20,8 +20,8 @@ import (
 // outlasts the link to a neighbour that has vanished.
 const catchUpWait, longCatchUpWait = 4 * time.Second, 15 * time.Second
 
-// keeperPoll is how often a revocation looks for its link to a keeper.
-const keeperPoll = 250 * time.Millisecond
+// doubtPoll is how often it then looks whether a doubt remains.
+const doubtPoll = 200 * time.Millisecond
 
 // moderator is a channel as one call of an [Admin] sees it. It implements [moderate.Node].
 type moderator struct {
@@ -115,41 +115,45 @@ func (c *Channel) catchUp(ctx context.Context, joins bool) string {
 	if basis != ByKeepers && c.hasKeepers() { // it may have learnt of them meanwhile
 		basis, err = c.SyncBy(ctx, ByKeepers)
 	}
-	why := "it is not up to date"
 	if err != nil {
-		return why
+		return notUpToDate
 	}
-	if joins && basis == ByKeepers && !c.linkKeeper(ctx) {
-		return "it has yet to hear from the keepers who has joined"
-	}
-	for status := range c.Watch(ctx) {
-		switch {
-		case !status.Synced:
-		case status.Recovering != "":
-			why = "it is recovering"
-		case joins && !status.RecordsSynced:
-			why = "it has yet to hear who has joined"
-		case basis != ByKeepers && !query(c, (*engine.Channel).IsWitness):
-			return "its neighbours have only just come online themselves, and other members do not answer"
-		default:
-			return ""
+	why := c.doubt(basis, joins)
+	for tick := time.Tick(doubtPoll); why != "" && why != noWitness && ctx.Err() == nil; why = c.doubt(basis, joins) {
+		select {
+		case <-tick:
+		case <-ctx.Done():
 		}
 	}
 	return why
 }
 
-// linkKeeper waits for a link to one, since a visit brings only the joins of authors.
-func (c *Channel) linkKeeper(ctx context.Context) (linked bool) {
-	for tick := time.Tick(keeperPoll); ctx.Err() == nil; <-tick {
-		err := c.with(func(now mono.Time) error {
-			linked = c.inner.LinkKeeper(now)
-			return nil
-		})
-		if linked || err != nil {
-			break
+const (
+	notUpToDate = "it is not up to date"
+	noWitness   = "its neighbours have only just come online themselves, and other members do not answer"
+)
+
+// doubt returns why a node whose Sync has succeeded may be behind all the same, or "".
+func (c *Channel) doubt(basis Basis, joins bool) string {
+	why := notUpToDate
+	_ = c.with(func(now mono.Time) error { // a channel that has ended is not up to date
+		hasJoins, _ := c.inner.RecordsStatus()
+		switch status := c.inner.StatusAt(now); {
+		case status.Recovering != "":
+			why = "it is recovering"
+		case joins && basis == ByKeepers && !c.inner.LinkKeeper(now), joins && !hasJoins: // a visit brings only the joins of authors
+			why = "it has yet to hear who has joined"
+		case c.inner.LacksUnkept():
+			why = "it lacks a message that the keepers have no room for"
+		case !status.Synced:
+		case basis != ByKeepers && !c.inner.IsWitness(now):
+			why = noWitness
+		default:
+			why = ""
 		}
-	}
-	return linked
+		return nil
+	})
+	return why
 }
 
 func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header, whole bool, err error) {

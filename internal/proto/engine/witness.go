@@ -6,7 +6,10 @@ import (
 )
 
 // IsWitness reports whether more than a timer has shown the member to be up to date, or it has long been in touch.
-func (c *Channel) IsWitness() bool { return c.syncer.Witness(c.now()) }
+func (c *Channel) IsWitness(now mono.Time) bool { return c.syncer.Witness(now) }
+
+// LacksUnkept reports whether the member lacks a message that its keepers have named and could not take.
+func (c *Channel) LacksUnkept() bool { return c.visitor != nil && c.visitor.LacksUnkept() }
 
 // LinkKeeper reports whether the member compares its joins with a keeper, which takes a link. If not, it dials them.
 func (c *Channel) LinkKeeper(now mono.Time) bool {
