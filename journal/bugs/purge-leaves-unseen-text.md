@@ -1,0 +1,8 @@
+# A purge left the text that a partition had hidden
+
+- **Found by** a model acting as tester, at bd7c819.
+- **How it showed.** The text later reached the files of the moderator and of a newcomer (real).
+- **Cause.** A Redact names posts, and the moderator had not seen this one.
+- **Fix.** The ban carries a mark. A moderator redacts each post that its own or the owner's marked ban voids, 250 ms after it arrives, and `Sync` waits for that. After a crash in that time it takes a repeat of the purge.
+- **Tests.** `TestAPurgeErasesWhatArrivesAfterIt`; case `purge_leaves_unseen_text`.
+- **Cost.** A moderator's node signs such Redacts unasked.
