@@ -223,3 +223,12 @@ func TestAMuteWaitsForAPostThatTheKeepersHaveRefused(t *testing.T) {
 	Eventually(t, "the keepers' links", func() bool { return mod.Sync(ctx) == nil && mod.Status().Synced })
 	wantRefusal(t, "the mute", mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Reader), skein.ErrPartial)
 }
+
+func TestAModeratorThatHasJustBeenCutOffLowersNobody(t *testing.T) {
+	t.Parallel()
+	mod, conn := moderatorWithFewLinks(t)
+	bob := Join(t, mod.Invite())
+	Check(mod.Sync(Context(t)))
+	conn.to.Store(&[]netip.AddrPort{})
+	wantRefusal(t, "the mute", mod.Admin().SetRole(aSecond(t), bob.Node.Key(), skein.Reader), skein.ErrPartial)
+}
