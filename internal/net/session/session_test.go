@@ -299,6 +299,24 @@ func TestAWelcomeThatTakesSecondsStillCounts(t *testing.T) {
 	}
 }
 
+func TestCallsEndOnALineThatHasBecomeSlow(t *testing.T) {
+	for _, trip := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond, 5 * time.Second} {
+		for _, serves := range []bool{false, true} {
+			l := newLine(1, linktest.Unsigned{})
+			if serves {
+				l.ends[phone].Handler = func(mono.Time, Request) {}
+			}
+			l.call(t, 0, 40)
+			l.extra, l.loss = trip/2, 0.1
+			for _, size := range []int{40, 20_000, 40} {
+				if took := l.call(t, 0, size); took > 12*trip {
+					t.Errorf("at a round trip of %v, %d bytes took %v", trip, size, took)
+				}
+			}
+		}
+	}
+}
+
 // FuzzContent gives a server packets that a caller has sealed, whatever they hold.
 func FuzzContent(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 0, 0, 9, 3, 200, 1, 199, 1, 2, 7, 7})
