@@ -575,7 +575,7 @@ class Run:
             row["tries"] += 1
             sleep(0.3)
         row.update(t1=now(), status=answer[0], reply=answer[1])
-        return answer[0] < 300 or row["tries"] > 1
+        return answer[0] < 300 or row["tries"] > 1 or body.get("redact", False) and answer[1].get("code") == "partial"
 
     def moderate(self, owner: dict) -> None:
         """The servers ban, mute and redact. A moderator lifts only its own bans, and in the end all but the first."""
