@@ -14,6 +14,8 @@ type Waits struct {
 	InVain time.Duration `json:"in_vain,omitempty"`
 	// InVainFor is the last of those IDs.
 	InVainFor wire.ID `json:"in_vain_for,omitzero"`
+	// Denied holds the lowest IDs that a visit has waited for and the keepers could not send, so that a start searches for them at once.
+	Denied []wire.ID `json:"denied,omitempty"`
 	// CutOff counts the stays that have ended during the last part of a search.
 	CutOff uint8 `json:"cut_off,omitempty"`
 }

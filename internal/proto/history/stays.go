@@ -30,6 +30,10 @@ func (h *History) Seek(now mono.Time, denied []wire.ID) {
 		return
 	}
 	h.denied, h.lookAt = slices.Clone(denied), now
+	if lowest := h.denied[:min(len(denied), maxStoredWaits)]; !slices.Equal(lowest, h.stored.Denied) {
+		h.stored.Denied = lowest
+		h.Waits = new(h.stored)
+	}
 	h.awaited = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(h.awaited, denied)), wire.ID.Compare))
 }
 

@@ -142,7 +142,7 @@ func (h *History) storeWaits(now mono.Time) {
 	if now.Sub(h.storedAt) < pause && cutOff == h.stored.CutOff {
 		return
 	}
-	next := folder.Waits{InVain: h.inVain, InVainFor: h.inVainFor, CutOff: cutOff}
+	next := folder.Waits{InVain: h.inVain, InVainFor: h.inVainFor, CutOff: cutOff, Denied: h.stored.Denied}
 	for _, g := range h.list {
 		w := g.wait
 		if g.missing && !g.unheld {
@@ -165,11 +165,11 @@ func (h *History) endWaits() {
 	if h.inVain > 0 && !h.member.Lacks(h.inVainFor) {
 		h.notOutrun()
 	}
-	if len(h.list) > 0 || len(h.stored.Gaps)+len(h.earlier) == 0 && h.inVain == 0 && h.outrunUntil == 0 || !h.member.Synced() {
+	if len(h.list)+len(h.denied) > 0 || len(h.stored.Gaps)+len(h.earlier) == 0 && h.inVain == 0 && h.outrunUntil == 0 || !h.member.Synced() {
 		return
 	}
 	if len(h.stored.Gaps) > 0 {
 		h.Waits = &folder.Waits{}
 	}
-	h.waits = waits{denied: h.denied, visits: h.visits}
+	h.waits = waits{visits: h.visits}
 }
