@@ -3,6 +3,6 @@
 - **Found by** a model that was fixing the other faults of short wakes, by reading bd7c819.
 - **How it showed.** With 1 MB to fetch at 0.5 Mbit/s, thirty cold wakes of 3 s brought none of 500 messages, and thirty warm ones 122 (real, one run each).
 - **Cause.** Six pages of up to 128 KB shared the line. A page counts only when it is whole, and a sleep ends the calls.
-- **Fix.** A member stores that its lowest page took over 750 ms. Its next wake fetches one page at a time, from 4 KB and doubling. Beginning so in every wake would have cost all other catch-ups five round trips.
-- **Tests.** `TestBriefWakesOnAThinLineAddUp` fails without the fix. `thin_line_never_catches_up` passes, warm and cold (real).
+- **Fix.** A member stores that its lowest page took over 750 ms. Its next wake fetches one page at a time, from 4 KB and doubling. Beginning so in every wake would have cost all other catch-ups five round trips. Deposits had the same fault, and have the same cure.
+- **Tests.** `TestBriefWakesOnAThinLineAddUp` and `TestBriefWakesOnAThinLineEmptyTheOutbox` fail without the fix. `thin_line_never_catches_up` passes, warm and cold (real).
 - **Cost.** Up to two writes of the settings in a slow catch-up. A wake must still be long enough for one message.

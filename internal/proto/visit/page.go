@@ -2,6 +2,7 @@ package visit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -12,10 +13,11 @@ type page struct {
 	bundles []*wire.Bundle
 	// places holds one more than each one's index.
 	places map[wire.ID]int
-	bytes  int
+	// It is full at limit bytes, or at pageBytes if that is 0.
+	bytes, limit int
 }
 
-func (p *page) full() bool { return p.bytes >= pageBytes }
+func (p *page) full() bool { return p.bytes >= cmp.Or(p.limit, pageBytes) }
 
 // add reports whether b is there, and new to the page.
 func (p *page) add(b *wire.Bundle) bool {

@@ -1,18 +1,21 @@
 package visit
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 )
 
 // A page is of use only once all of it has come, and all lower pages. On a thin line that may take longer than any wake, since
 // several pages share the line. So a member stores that its lowest page was slow, and begins its next wake with single, small ones.
+// The same goes for the pages of its deposits.
 
 const (
 	// slowPage is how long the lowest page may take.
 	slowPage = 750 * time.Millisecond
-	// Small pages begin at smallestPage bytes, and double until they have the usual size.
+	// Small pages begin at smallestPage bytes, and grow until they have the usual size.
 	smallestPage = 4 << 10
 )
 
@@ -26,7 +29,7 @@ type thinning struct {
 
 // nextPage returns how many pages may be on their way, and how many heights the next one spans from a height.
 func (v *Visitor) nextPage(from uint64) (room int, heights uint64) {
-	if !v.asked && v.member.Thin() {
+	if !v.asked && v.member.Thin().Down {
 		v.small = smallestPage
 	}
 	if v.asked = true; v.small == 0 {
@@ -39,18 +42,66 @@ func (v *Visitor) nextPage(from uint64) (room int, heights uint64) {
 
 // noteSlowPage is called while pages are on their way.
 func (v *Visitor) noteSlowPage(now mono.Time) {
-	if !v.proven && len(v.pulls) > 0 && now.Sub(v.pulls[0].askedAt) >= slowPage && !v.member.Thin() {
-		v.member.SetThin(true)
+	if !v.proven && len(v.pulls) > 0 && now.Sub(v.pulls[0].askedAt) >= slowPage {
+		v.noteThin(func(t *folder.Thin) { t.Down = true })
 	}
 }
 
 // notePage takes one that has come. The line counts as thin until a usual page has been of use, or a pass has ended.
 func (v *Visitor) notePage(p *pull) {
 	v.proven = v.proven || v.small == 0 && p.from.Height <= v.reached()
-	if v.small *= 2; v.small >= pageBytes {
-		v.small = 0
+	if v.small = unlessUsual(2 * v.small); v.proven || len(v.pulls)+len(v.spans) == 0 {
+		v.noteThin(func(t *folder.Thin) { t.Down = false })
 	}
-	if (v.proven || len(v.pulls)+len(v.spans) == 0) && v.member.Thin() {
-		v.member.SetThin(false)
+}
+
+// unlessUsual returns the size of a small page, or 0 if it has reached the usual one.
+func unlessUsual(bytes int) int {
+	if bytes >= pageBytes {
+		return 0
+	}
+	return bytes
+}
+
+func (v *Visitor) noteThin(change func(*folder.Thin)) {
+	thin := v.member.Thin()
+	if change(&thin); thin != v.member.Thin() {
+		v.member.SetThin(thin)
+	}
+}
+
+// uploads is thinning for deposits.
+type uploads struct {
+	small int
+	// since is when the first long page was sent, or 0.
+	since mono.Time
+}
+
+func (v *Visitor) resetUploads() {
+	if v.uploads = (uploads{}); v.member.Thin().Up {
+		v.uploads.small = smallestPage
+	}
+}
+
+// uploadBytes returns the size of a deposit's next page.
+func (v *Visitor) uploadBytes() int { return cmp.Or(v.uploads.small, pageBytes) }
+
+// noteReceipt takes the answer to a deposit. Long is true if that had a long page.
+func (v *Visitor) noteReceipt(long bool) {
+	if long {
+		v.uploads.small = unlessUsual(v.uploads.small * 4 / 3) // each page may go to all three
+	}
+}
+
+func (v *Visitor) tickUploads(now mono.Time) {
+	sends := v.deposit != nil && v.uploading(v.deposit) || v.fill != nil && v.uploading(v.fill)
+	switch {
+	case sends && v.uploads.since == 0:
+		v.uploads.since = now
+	case sends && now.Sub(v.uploads.since) >= slowPage:
+		v.noteThin(func(t *folder.Thin) { t.Up = true })
+	case v.deposit == nil && v.fill == nil && len(v.rounds) == 0 && !v.wanted:
+		v.uploads = uploads{}
+		v.noteThin(func(t *folder.Thin) { t.Up = false })
 	}
 }

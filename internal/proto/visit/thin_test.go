@@ -27,8 +27,30 @@ func TestBriefWakesOnAThinLineAddUp(t *testing.T) {
 			bob.visitor.Sleep(w.now)
 			w.run(time.Minute, nil)
 		}
-		if t.Log(size, wakes); bob.thin {
+		if t.Log(size, wakes); bob.thin.Down {
 			t.Error("the next catch-up would begin with small pages")
 		}
+	}
+}
+
+// The keepers' downlinks stand in for her uplink, since she sends to one at a time. A usual page would take 4 s.
+func TestBriefWakesOnAThinLineEmptyTheOutbox(t *testing.T) {
+	w := newWorld(t, 1)
+	for _, k := range w.keepers {
+		k.downlink = 31_250
+	}
+	ann := w.phone()
+	ann.write(100, 2000)
+	for wakes := 0; !ann.allKept(); wakes++ {
+		if wakes == 30 {
+			t.Fatalf("%d messages are left", len(ann.unkept))
+		}
+		ann.visitor.Wake(w.now)
+		w.run(2*time.Second, nil)
+		ann.visitor.Sleep(w.now)
+		w.run(time.Minute, nil)
+	}
+	if ann.thin.Up {
+		t.Error("the next deposit would begin with small pages")
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
@@ -75,7 +76,7 @@ type node struct {
 	unkept  []*wire.Bundle
 	logged  int64
 	spare   Spare
-	thin    bool
+	thin    folder.Thin
 	// downlink is in bytes a second, or 0 for no limit. The line is free at freeAt.
 	downlink int
 	freeAt   mono.Time
@@ -294,8 +295,8 @@ func (n *node) TakeBranch(from wire.Key, raws [][]byte, _ []wire.ID, done func(m
 	n.Take(from, raws, done)
 }
 
-func (n *node) Thin() bool                                { return n.thin }
-func (n *node) SetThin(thin bool)                         { n.thin = thin }
+func (n *node) Thin() folder.Thin                         { return n.thin }
+func (n *node) SetThin(thin folder.Thin)                  { n.thin = thin }
 func (n *node) OnDisk(id wire.ID) bool                    { return n.Has(id) }
 func (n *node) Passed() []wire.ID                         { return nil }
 func (n *node) Offered(wire.ID)                           {}
