@@ -96,7 +96,7 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 	}
 	// One that is stuck, or is surplus, makes way if other messages now come first.
 	if d := v.deposit; d == nil || d.stuck || d.surplus {
-		messages, spreading := v.member.Unkept(pageBytes)
+		messages, spreading := v.member.Unkept(v.uploadBytes())
 		surplus := len(messages) == 0
 		if surplus {
 			messages = v.nextSurplus()
@@ -153,6 +153,7 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 	request := slip{d.last().ID, wait, known.digest(), v.disclaim(share.lacks, &p)}
 	voter.call = v.ask(now, seat, kindDeposit, request.append(p.bundles), func(now mono.Time, s standing, rest *wire.Reader) {
 		before := share.receipt
+		v.noteReceipt(share.long)
 		if share.receipt, share.long = readReceipt(rest, known), false; rest.Err() != nil {
 			share.receipt = receipt{}
 		} else if share.had {
@@ -199,7 +200,7 @@ func (v *Visitor) disclaim(lacks []wire.ID, p *page) (all []frame.Disclaimer) {
 
 // supply returns what to send a keeper, lowest first.
 func (v *Visitor) supply(d *deposit, share *share) (p page) {
-	if len(share.lacks) == 0 && d.spreading {
+	if p.limit = v.uploadBytes(); len(share.lacks) == 0 && d.spreading {
 		return p
 	}
 	// All that is higher than its log is new to it.
