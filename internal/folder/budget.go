@@ -53,7 +53,11 @@ func LoadBudget(fsys disk.FS) (bytes int64, err error) {
 
 // SaveBudget stores it, durably. On a full disk it borrows the reserve, if there is one: a budget may be what makes room.
 func SaveBudget(fsys disk.FS, reserve store.Reserve, bytes int64) error {
-	save := func() error { return smallfile.Write(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10)) }
+	return Borrowing(reserve, func() error { return smallfile.Write(fsys, budgetFile, strconv.AppendInt(nil, bytes, 10)) })
+}
+
+// Borrowing runs a write, and if that finds the disk full, runs it again in the room of the reserve, which may be nil.
+func Borrowing(reserve store.Reserve, save func() error) error {
 	if err := save(); reserve == nil || !errors.Is(err, disk.ErrFull) {
 		return err
 	}

@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
@@ -19,8 +21,8 @@ type kept struct {
 	annex annex.Annex
 	owned bool
 	bars  bars
-	// entries is the length of its log when last seen.
-	entries uint64
+	// entries is the length of its log when last seen, and edition that of its introducers.
+	entries, edition uint64
 }
 
 func (k *Keeper) open(ticket fleet.Ticket, p *pass) {
@@ -46,7 +48,8 @@ func (k *Keeper) opened(now mono.Time, c *kept) {
 	settings := c.Settings()
 	ticket, _ := fleet.ParseTicket(settings.Ticket) // admitting the channel has checked it
 	c.passes = best(k.List().Policy, append(k.quotas.openAll(ticket.Token, ticket.Spare), k.quotas.openAll(settings.Spares...)...))
-	c.annex, c.owned = append(annex.Annex{passesPart{&c.wallet, k, c}}, c.Hosted().Parts()...), settings.Owned != nil
+	c.annex = slices.Concat(annex.Annex{passesPart{&c.wallet, k, c}}, c.Hosted().Parts(), annex.Annex{movePart{k, c}})
+	c.owned = settings.Owned != nil
 	k.review(now, c)
 	k.follow(now, c)
 	k.grown(now, c)

@@ -3,12 +3,18 @@ package keeper_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/keeper"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/store/disk/reserve"
 )
 
 // failReads makes the files with that in their names unreadable.
@@ -96,5 +102,30 @@ func TestTheMachineThatAKeeperHasLeftDisturbsNobody(t *testing.T) {
 	w.run(10 * time.Second)
 	if ann.keep("again"); old.ready() {
 		t.Error("the old machine says that it is ready")
+	}
+}
+
+// lender is a reserve that makes room on a full disk while it is lent.
+type lender struct {
+	store.Reserve
+	disk *memdisk.Disk
+}
+
+func (l lender) Lend(work func() error) error {
+	l.disk.SetFull(false)
+	defer l.disk.SetFull(true)
+	return work()
+}
+
+func TestAFullKeeperBorrowsRoomForANewList(t *testing.T) {
+	w := newWorld(t)
+	k := w.keepers[0]
+	k.Node = must(engine.Open(w.now, engine.Config{
+		FS: k.disk, Rand: rand.NewChaCha8([32]byte{}), Codec: wire.Direct{}, Out: k, Wall: k.wall, Key: k.key, Server: true, Reserve: lender{reserve.New(k.disk), k.disk},
+	}))
+	k.keeper = must(keeper.Start(w.now, k.Node, keeper.Config{FS: k.disk, Wall: w.wall}))
+	k.disk.SetFull(true)
+	if w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 }); k.keeper.List().Number != w.list.Number {
+		t.Error("the limit that would free the disk is not in effect")
 	}
 }

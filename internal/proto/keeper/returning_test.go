@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
@@ -213,4 +214,21 @@ func TestAKeeperWhoseClockHasStoodStillDoesNotTrustItsLease(t *testing.T) {
 		t.Fatal("it serves by what it knew a minute ago")
 	}
 	w.within(time.Second, "the service", serves)
+}
+
+func TestAChangeOfIntroducersOutlastsEveryDisk(t *testing.T) {
+	w := newWorld(t)
+	ann, introducer := w.attached(1), w.newNode().addr
+	w.run(5 * time.Second)
+	must(0, ann.SetIntroducers(w.now, []string{introducer.String()}))
+	w.run(2 * time.Second)
+	ann.phone.Sleep(w.now)
+	for _, k := range w.keepers {
+		k.wipe()
+		w.within(5*time.Second, "the refill", k.ready)
+		if got := must(folder.PeekSettings(k.disk, ann.ID())).Introducers; !slices.Contains(got, introducer) {
+			t.Fatalf("it is ready with the introducers %v", got)
+		}
+		w.run(2 * step)
+	}
 }

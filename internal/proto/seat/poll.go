@@ -33,6 +33,8 @@ type peer struct {
 	// pollAt is Never while a poll is out, which cancel ends.
 	pollAt mono.Time
 	cancel func()
+	// hurried is true if a poll has been replaced since the last answer. On a slow line, two would replace each other's for good.
+	hurried bool
 	// readings counts those that were begun.
 	readings int
 	reading
@@ -76,7 +78,7 @@ func (s *Seats) poll(sentAt mono.Time, p *peer) {
 	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants, questions: p.questions}
 	p.pollAt = mono.Never
 	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
-		p.pollAt, p.cancel = now.Add(pollEvery), nil
+		p.pollAt, p.cancel, p.hurried = now.Add(pollEvery), nil, false
 		if r, ok := parseReport(answer); ok {
 			s.takeReport(now, sentAt, p, r)
 		}
@@ -107,7 +109,8 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 		return r
 	}
 	p := s.peers[index]
-	if now.Sub(p.heardAt) > quietAfter && p.cancel != nil { // its retries have grown rare
+	if now.Sub(p.heardAt) > quietAfter && p.cancel != nil && !p.hurried { // its retries have grown rare
+		p.hurried = true
 		p.pollAnew(now)
 	}
 	// A machine that the key has moved away from may run again. Only the run that answers at the listed address counts.

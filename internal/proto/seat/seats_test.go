@@ -323,3 +323,14 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 	}
 	return len(slices.DeleteFunc(receipts, func(r map[word]bool) bool { return !quorum(r) }))
 }
+
+func TestKeepersOnASlowLineGetReady(t *testing.T) {
+	w, a, b, c := trio(t)
+	for _, k := range w.keepers {
+		k.start()
+		for range 20 {
+			w.turn(quietAfter+pollEvery, 1)
+		}
+		wantAgreed(t, a, b, c)
+	}
+}
