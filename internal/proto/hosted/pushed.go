@@ -8,7 +8,6 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/commits"
-	"kestrel.example/skein/internal/proto/owned"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
@@ -34,8 +33,11 @@ func (p pushed) Serves(device wire.Key) bool { return p.config.Guard.MayServe(de
 
 func (p pushed) Knows(device wire.Key) bool { return !p.config.Guard.AwaitsPass(device) }
 
+// Shows goes by the records that have yet to reach the disk too.
 func (p pushed) Shows(m *wire.Message) bool {
-	return p.config.Guard.Judge(policy.HeaderOf(m)) == owned.Verdict{}
+	state, open := p.config.Guard.Policy()
+	h := policy.HeaderOf(m)
+	return open != nil || state.HasPass(h.Seat) && state.Stands(h) && !state.Redacted(h)
 }
 
 func (p pushed) Newest(after, upTo uint64) (news []push.Entry) {

@@ -232,3 +232,45 @@ func TestAChangeOfIntroducersOutlastsEveryDisk(t *testing.T) {
 		w.run(2 * step)
 	}
 }
+
+func TestAKeeperThatKnowsOfWhatItLacksIsNoWitness(t *testing.T) {
+	w := newWorld(t)
+	ann, rolled, wiped, full := w.attached(1), w.keepers[0], w.keepers[1], w.keepers[2]
+	w.run(time.Second)
+	snapshot := rolled.disk.Clone()
+	w.drop(func(p packet) bool { return p.from == ann.phone.addr && p.to == full.addr })
+	full.disk.SetFull(true)
+	ann.keep("the meeting is off")
+	ann.phone.Node = nil
+	w.run(5 * time.Second)
+	rolled.disk = snapshot
+	rolled.start()
+	wiped.wipe()
+	if w.run(5 * time.Second); wiped.keeper.Status(w.now).Stuck != 1 {
+		t.Errorf("the status is %+v", wiped.keeper.Status(w.now))
+	}
+}
+
+func TestAKeeperThatCannotStoreABanStillServesTheOthers(t *testing.T) {
+	w := newOwnedWorld(t)
+	spammer, k := w.sleeper(), w.keepers[0]
+	k.disk.SetFull(true)
+	w.setRole(spammer.phone.Key(), record.None)
+	w.run(10 * time.Second)
+	if hosted := k.Channel(w.mod.ID()).Hosted(); !hosted.Serves(w.mod.phone.Key()) || hosted.Serves(spammer.phone.Key()) {
+		t.Errorf("it serves the moderator: %v", hosted.Serves(w.mod.phone.Key()))
+	}
+}
+
+func TestAListenerHearsOnOnceTheKeepersHaveFoundEachOtherAgain(t *testing.T) {
+	w := newOwnedWorld(t)
+	w.mod.phone.Sleep(w.now)
+	bob := w.enter(w.newNode())
+	w.run(time.Minute)
+	w.drop(func(p packet) bool { return w.keepers[0].withSibling(p) || w.keepers[1].withSibling(p) })
+	w.run(2 * time.Minute)
+	w.drop(func(p packet) bool { return p.from == w.mod.phone.addr && p.to == bob.phone.addr })
+	w.mod.phone.Wake(w.now)
+	id := w.mod.keep("news")
+	w.within(5*time.Second, "the message", func() bool { return bob.Had(id) })
+}

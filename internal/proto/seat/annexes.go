@@ -43,54 +43,64 @@ type annexLedger struct {
 	questions []annexed
 }
 
+// matches reports whether this keeper has all that it would take from an annex with that digest, though perhaps not on disk.
 func (s *Seats) matches(p *peer, channel wire.ChannelID, digest uint64) bool {
-	if digest == 0 || !s.feed.has(channel) {
-		return false
+	return digest != 0 && s.feed.has(channel) && (p.compared[channel] == digest || s.host.Annex(channel).Digest() == digest)
+}
+
+// count adds a comparison to the sibling's debts, or with -1 takes it off. In a busy channel, those with a sibling of the first release never end.
+func (p *peer) count(c *comparison, sign int) {
+	i := fleet.ShardOf(c.channel)
+	if c.bars {
+		p.barring[i] += sign
 	}
-	own := s.host.Annex(channel)
-	return p.compared[channel] == digest || own.Digest() == digest && !own.Storing()
+	if c.bars || c.named != 0 {
+		p.owing[i] += sign
+	}
 }
 
 // oweAnnex takes an entry of a sibling's feed.
 func (s *Seats) oweAnnex(now mono.Time, p *peer, e entry) {
-	i, c := fleet.ShardOf(e.channel), p.comparisons[e.channel]
-	if c == nil {
-		if !s.Seated(e.channel) || s.matches(p, e.channel, e.annex) {
-			return
-		}
+	c := p.comparisons[e.channel]
+	switch {
+	case c != nil:
+		p.count(c, -1)
+	case !s.Seated(e.channel) || s.matches(p, e.channel, e.annex) && !s.host.Annex(e.channel).Storing():
+		return
+	default:
 		if p.comparisons == nil {
 			p.comparisons, p.compared = map[wire.ChannelID]*comparison{}, map[wire.ChannelID]uint64{}
 		}
 		c = &comparison{channel: e.channel, since: p.readAt, chaseAt: now.Add(grace)}
 		p.comparisons[e.channel], p.turns = c, append(p.turns, c)
-		p.owing[i]++
 	}
 	c.named, c.again = e.annex, c.again || e.annex != c.named || e.annex == 0
-	if !c.bars && s.bars(p, i) {
-		p.barring[i]++
+	if !c.bars && s.bars(p, fleet.ShardOf(e.channel)) {
 		c.bars, c.chaseAt = true, now
 	}
+	p.count(c, 1)
 }
 
-// settle ends a comparison if it can, and reports whether it has.
+// settle ends a comparison if it can, and reports whether it has. What a full disk cannot store is heeded all the same.
 func (s *Seats) settle(now mono.Time, p *peer, c *comparison) bool {
-	matches, i := s.matches(p, c.channel, c.named), fleet.ShardOf(c.channel)
-	if !matches && (!c.copied || s.host.Annex(c.channel).Storing()) {
+	matches := s.matches(p, c.channel, c.named)
+	if !matches && !c.copied {
 		return false
 	}
-	if c.bars {
-		p.barring[i]--
+	p.count(c, -1)
+	switch storing := s.host.Annex(c.channel).Storing(); {
+	case !matches && c.again:
+		*c = comparison{channel: c.channel, named: c.named, since: c.beganAt, bars: c.bars && storing, chaseAt: now.Add(grace)}
+	case storing:
+		c.since = p.readAt
+	default:
+		if delete(p.comparisons, c.channel); !s.matches(p, c.channel, c.named) {
+			p.compared[c.channel] = c.named
+		}
+		return true
 	}
-	if !matches && c.again {
-		*c = comparison{channel: c.channel, named: c.named, since: c.beganAt, chaseAt: now.Add(grace)}
-		return false
-	}
-	if !s.matches(p, c.channel, c.named) {
-		p.compared[c.channel] = c.named
-	}
-	delete(p.comparisons, c.channel)
-	p.owing[i]--
-	return true
+	p.count(c, 1)
+	return false
 }
 
 // chaseAnnexes is chase for the comparisons, and follows it.

@@ -35,6 +35,8 @@ type debt struct {
 	// bars is true if the keeper may not count for the channel until it has the heads.
 	bars    bool
 	chaseAt mono.Time
+	// overdue is true once these heads have had to be fetched.
+	overdue bool
 	// tries counts the answers to wants of these heads.
 	tries int
 }
@@ -120,7 +122,7 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 		d.bars = false
 		p.barring[i]--
 	}
-	if d.heads, d.chaseAt, d.tries = d.later, now.Add(grace), 0; s.lacks(d.channel, d.heads) {
+	if d.heads, d.chaseAt, d.overdue, d.tries = d.later, now.Add(grace), false, 0; s.lacks(d.channel, d.heads) {
 		return false
 	}
 	delete(p.debts, d.channel)
@@ -179,7 +181,7 @@ func (s *Seats) chase(now mono.Time, p *peer) {
 				p.wants = append(p.wants, w)
 			}
 		}
-		d.chaseAt, chased = now.Add(chaseEvery), append(chased, d)
+		d.chaseAt, d.overdue, chased = now.Add(chaseEvery), true, append(chased, d)
 		return true
 	})
 	p.queue = append(p.queue, chased...)

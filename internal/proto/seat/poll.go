@@ -55,6 +55,7 @@ type reading struct {
 // readAgain forgets what a peer has told. A shard that was filling from it compares anew, since the rest may be gone.
 func (s *Seats) readAgain(now mono.Time, p *peer) {
 	p.dropComparisons()
+	s.noteUnpaid(p)
 	p.reading, p.readings = reading{}, p.readings+1
 	p.pollAnew(now)
 	for i := range s.shards {

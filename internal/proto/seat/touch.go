@@ -70,6 +70,15 @@ func (s *Seats) noteGaps(now mono.Time) {
 	}
 }
 
+// noteUnpaid precedes the forgetting of what a sibling has told. What this keeper has failed to copy may be gone.
+func (s *Seats) noteUnpaid(p *peer) {
+	for channel, d := range p.debts {
+		if d.overdue {
+			s.shards[fleet.ShardOf(channel)].abreast = false
+		}
+	}
+}
+
 // noteTouch follows a report that has ended a sibling's feed.
 func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
 	p.readAt = sentAt
