@@ -8,7 +8,36 @@ import (
 	"kestrel.example/skein/internal/proto/causal"
 )
 
-// The line carries the backlog in 16 s, and each wake is a start that lasts 2 s.
+// startUntilItHas allows the phone 40 runs of 2 s.
+func (n *node) startUntilItHas(id wire.ID) {
+	w := n.w
+	w.Helper()
+	for runs := 0; !n.Has(id); runs++ {
+		if runs == 40 {
+			w.Fatalf("the log has %d messages", len(n.ids))
+		}
+		n.Graph, n.visitor = causal.New(n, wire.Direct{}, channel), New(n.visitor.Config, n, w.list)
+		n.visitor.Wake(w.now)
+		w.run(2*time.Second, n.look())
+		n.visitor.Sleep(w.now)
+		w.run(time.Minute, nil)
+	}
+}
+
+// The backlog begins far under the top of Bob's log, and is longer than a run.
+func TestBriefWakesReachTheEndOfADeepBranch(t *testing.T) {
+	for _, own := range []int{50, 3000} {
+		w := newWorld(t, 1)
+		bob := w.phone()
+		backlog := bob.chain(8000, 200)
+		give(backlog, w.keepers...)
+		give(bob.chain(own, 10), append(w.keepers, bob)...)
+		bob.downlink = 250_000
+		bob.startUntilItHas(backlog[len(backlog)-1].ID)
+	}
+}
+
+// The line carries the backlog in 16 s.
 func TestBriefWakesOnAThinLineAddUp(t *testing.T) {
 	for _, size := range []int{100, 2000, 30_000} {
 		w := newWorld(t, 1)
@@ -16,18 +45,7 @@ func TestBriefWakesOnAThinLineAddUp(t *testing.T) {
 		backlog := bob.chain(1_000_000/(size+130), size)
 		give(backlog, w.keepers...)
 		bob.downlink = 62_500
-		wakes := 0
-		for ; !bob.Has(backlog[len(backlog)-1].ID); wakes++ {
-			if wakes == 40 {
-				t.Fatalf("%d of %d messages have come", len(bob.ids), len(backlog))
-			}
-			bob.Graph, bob.visitor = causal.New(bob, wire.Direct{}, channel), New(bob.visitor.Config, bob, w.list)
-			bob.visitor.Wake(w.now)
-			w.run(2*time.Second, bob.look())
-			bob.visitor.Sleep(w.now)
-			w.run(time.Minute, nil)
-		}
-		if t.Log(size, wakes); bob.thin.Down {
+		if bob.startUntilItHas(backlog[len(backlog)-1].ID); bob.thin.Down {
 			t.Error("the next catch-up would begin with small pages")
 		}
 	}
