@@ -38,6 +38,7 @@ func (h *History) Disclaimed(now mono.Time, by wire.Key, all []frame.Disclaimer)
 	for _, d := range all {
 		if h.absent(d.ID) {
 			h.noteWord(d.ID, word{by: by, trimmed: d.Trimmed})
+			h.note(now, d.ID, &h.disclaimed, maxOpen)
 			h.reviewAt = min(h.reviewAt, now.Add(round))
 		}
 	}

@@ -136,7 +136,7 @@ func skippedHole(w *world) (holder member, ids []wire.ID) {
 	dan := member{phone: w.newNode()}
 	dan.phone.start()
 	settings := engine.Settings{Secret: secret(1), Invited: true, FromNow: true}
-	settings.Fleet.List, settings.Members = w.list.Raw, append(settings.Members, bob.phone.addr)
+	settings.Members = append(settings.Members, bob.phone.addr)
 	dan.phone.Join(w.now, settings, func(c *engine.Channel, err error) { dan.Channel = must(c, err) })
 	w.within(time.Minute, "the start", func() bool { return dan.Channel != nil && dan.Status().Floor > 0 })
 	greeting := ann.send("welcome, Dan")
@@ -230,4 +230,27 @@ func TestARefillPassesNothingThatASiblingHasLostToDamage(t *testing.T) {
 	w.within(2*time.Minute, "the refill", func() bool {
 		return wiped.ready() && !slices.ContainsFunc(ids, func(id wire.ID) bool { return w.holders(1, id) < 3 })
 	})
+}
+
+func TestKeepersPassAGapThatHoldsUpOnlyAPackedCopy(t *testing.T) {
+	w := newWorld(t)
+	bob := w.attached(1)
+	hello := bob.Bundle(bob.keep("hello"))
+	w.run(time.Minute)
+	lost := wire.NewSolo(bob.ID(), w.newNode().key, wire.Nonce{1}, nil, []byte("text"))
+	packed := wire.NewPacked(bob.ID(), w.newNode().key, []wire.ID{lost.ID}, []*wire.Message{&hello.Messages[0]})
+	for _, k := range w.keepers {
+		k.Channel(bob.ID()).TakeFromSibling(wire.Key{}, [][]byte{packed.Raw})
+	}
+	bob.phone.Sleep(w.now)
+	bob.TakeExpired(lost.ID)
+	bob.TakeFromSibling(wire.Key{}, [][]byte{packed.Raw})
+	for range 8 {
+		bob.blink()
+	}
+	for i, k := range w.keepers {
+		if !k.Channel(bob.ID()).Had(packed.ID) {
+			t.Errorf("keeper %d lacks Bob's head, so each of his Syncs waits for that deposit", i)
+		}
+	}
 }
