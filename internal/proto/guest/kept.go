@@ -1,12 +1,16 @@
 package guest
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/visit"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -37,6 +41,9 @@ func (g *Guest) RecallSaved(fs disk.FS, channel wire.ChannelID) {
 	if g.kept.newest == (wire.ID{}) && g.config.Settings.Sent {
 		note, _ := folder.LoadLastSent(fs, channel) // without it, the next message covers the earlier ones
 		g.kept.newest = note.ID
+		if stored := &g.config.Settings.Fleet.Kept; stored.Last == (wire.ID{}) && stored.UpTo == note.ID.Height { // older folders lack it
+			stored.Last = note.ID
+		}
 	}
 }
 
@@ -45,7 +52,7 @@ func (g *Guest) IsKept(id wire.ID) bool {
 	if g.member.Visitor() == nil || g.closed {
 		return false
 	}
-	if slices.Contains(g.kept.answered, id) {
+	if slices.Contains(g.kept.answered, id) || slices.Contains(g.config.Settings.Fleet.Kept.Apart, id) {
 		return true
 	}
 	b := g.member.Bundle(id)
@@ -91,11 +98,52 @@ func (g *Guest) unkept(id wire.ID) *wire.Bundle {
 // Kept notes that a message is, with all that it follows down to a height.
 func (g *Guest) Kept(b *wire.Bundle, from uint64) {
 	k, stored := &g.kept, &g.config.Settings.Fleet
-	if g.inOwnChain(b) {
+	switch {
+	case g.inOwnChain(b):
 		stored.Kept, k.moved = stored.Kept.With(&b.Messages[0], from), true
-	}
-	if !g.IsKept(b.ID) {
+	case g.IsKept(b.ID):
+	case b.Solo() && b.Publisher == g.config.Self:
+		stored.Kept, k.moved = stored.Kept.WithApart(b.ID), true
+	default:
 		k.answered = append(k.answered[max(0, len(k.answered)+1-maxInquired):], b.ID)
+	}
+}
+
+// KeptAhead follows Kept for a message that the member is too far behind to log.
+func (g *Guest) KeptAhead(id wire.ID) {
+	stored := &g.config.Settings.Fleet.Kept
+	stored.Ahead = max(stored.Ahead, id.Height)
+}
+
+// IsAhead reports whether an unconfirmed message may be such a one.
+func (g *Guest) IsAhead(id wire.ID) bool { return id.Height <= g.config.Settings.Fleet.Kept.Ahead }
+
+// audit forgets the receipts if the keepers have lost the last of those messages, and then calls next.
+func (a *attaching) audit(next func()) {
+	last := a.config.Settings.Fleet.Kept.Last
+	if last == (wire.ID{}) {
+		next()
+		return
+	}
+	a.run(visit.Audit(a.member.Now(), a.member.Calls(), a.pass.List, last), func(err error) {
+		if errors.Is(err, fleet.Broken) {
+			a.forgetKept()
+		} else if err != nil {
+			a.end(err)
+			return
+		}
+		next()
+	})
+}
+
+// forgetKept follows the news of a loss. The keepers are then given the messages again.
+func (g *Guest) forgetKept() {
+	stored := &g.config.Settings.Fleet
+	g.kept.newest = cmp.Or(g.kept.newest, stored.Kept.Last)
+	stored.Kept, g.kept.answered, g.kept.moved, g.kept.storedAt = folder.Kept{}, nil, true, mono.LongAgo
+	g.member.StatusChanged()
+	if v := g.member.Visitor(); v != nil {
+		v.Changed(g.member.Now())
 	}
 }
 
@@ -106,11 +154,17 @@ func (g *Guest) storeKeptAt() mono.Time {
 	if !g.kept.moved {
 		return mono.Never
 	}
+	if !g.member.Awake() { // the app may be killed at any moment
+		return g.member.Now()
+	}
 	return max(g.member.Now(), g.kept.storedAt.Add(keptStoreGap))
 }
 
 // TickKept has them written as a chore if that is due, since nobody waits for them.
 func (g *Guest) TickKept() {
+	if g.member.Visitor().Refusal() == fleet.NoTicket && (g.config.Settings.Fleet.Kept.Last != (wire.ID{}) || len(g.kept.answered) > 0) {
+		g.forgetKept() // two keepers no longer have the channel
+	}
 	if now := g.member.Now(); g.storeKeptAt() <= now {
 		g.kept.moved, g.kept.storedAt = false, now
 		g.config.Writer.StoreSettingsLater()

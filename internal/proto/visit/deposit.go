@@ -61,10 +61,7 @@ type share struct {
 
 func (d *deposit) last() *wire.Bundle { return d.messages[len(d.messages)-1] }
 
-// given reports whether a keeper has the message or declines it. One that has parked it does neither.
-func (d *deposit) given(seat int) bool {
-	return d.shares[seat].had || d.shares[seat].wholeFrom == wire.MaxHeight
-}
+func (d *deposit) given(seat int) bool { return d.shares[seat].given() }
 
 func (v *Visitor) stopDepositing() {
 	if v.deposit != nil {

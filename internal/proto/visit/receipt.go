@@ -48,6 +48,9 @@ type receipt struct {
 	lacks []wire.ID
 }
 
+// given reports whether the keeper has the message or declines it. One that has parked it does neither.
+func (c receipt) given() bool { return c.had || c.wholeFrom == wire.MaxHeight }
+
 // append leaves the holes out if the visitor knows those with that digest.
 func (c receipt) append(b []byte, known uint64) []byte {
 	if !c.had {
