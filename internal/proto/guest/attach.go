@@ -122,7 +122,7 @@ func (a *attaching) offer() {
 		case lacks:
 			a.grant()
 		default:
-			a.adopt()
+			a.audit(a.adopt)
 		}
 	})
 }
