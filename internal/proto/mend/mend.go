@@ -134,8 +134,9 @@ func (m *Mender) Mend(now mono.Time, b *wire.Bundle) {
 		m.Member.ReviewIn(retryAfter)
 		return
 	}
-	m.Member.ReviewIn(mendBatch)
-	m.Member.Mended()
+	if m.Member.ReviewIn(mendBatch); !m.Store.IsDamaged(b.ID) { // one of another length waits for a commit to copy its segment
+		m.Member.Mended()
+	}
 }
 
 // UnconfirmedIsDamaged reports whether a damaged record is recent enough to hold an unconfirmed message of this

@@ -35,13 +35,17 @@ func (m *member) mender() *mend.Mender {
 func damaged(t *testing.T) (*member, *wire.Bundle) {
 	m := &member{Member: holdingstest.New(t)}
 	b := m.Write()
+	m.takeDamaged(b)
+	return m, b
+}
+
+func (m *member) takeDamaged(b *wire.Bundle) {
 	m.Take(b)
 	file, err := m.Disk.Open(framed.Dir{Path: "log"}.Numbered(1, logfile.LogSuffix))
 	m.Check(err)
 	_, err = file.WriteAt([]byte{^b.Raw[len(b.Raw)-1]}, file.Size()-1)
 	m.Check(err)
 	m.Restart()
-	return m, b
 }
 
 func TestDamagedRecordIsFetchedAndMendedInPlace(t *testing.T) {
@@ -52,6 +56,17 @@ func TestDamagedRecordIsFetchedAndMendedInPlace(t *testing.T) {
 	}
 	if mender.Mend(0, b); m.mended != 1 || mender.Mending() || m.Find(b.ID) == nil || m.Store.End() != end {
 		t.Fatal("the record is not back in its place")
+	}
+}
+
+// A reader that is woken at the damage has the mender review it at once, so the two would spin until the commit.
+func TestARecordThatWaitsForACopyWakesNoReader(t *testing.T) {
+	m := &member{Member: holdingstest.New(t)}
+	b := wire.Draft{Under: wire.GrantRef{1}, Payload: make([]byte, 200)}.Sign(m.Channel, m.Key)
+	m.takeDamaged(b)
+	m.mender().Mend(0, b.Erase(m.Channel, func(*wire.Message) bool { return true }))
+	if !m.Store.IsDamaged(b.ID) || m.mended > 0 {
+		t.Errorf("it is damaged: %v, and was called mended %d times", m.Store.IsDamaged(b.ID), m.mended)
 	}
 }
 
