@@ -37,3 +37,17 @@ func TestIDThatStaysMissingDelaysAHigherGapByOneShortSearch(t *testing.T) {
 	p.same("given up", a.givenUp(), at(9))
 	p.same("missing", a.MissingIDs(), at(5))
 }
+
+func TestDeferredGapsWhoseSearchesWereLostAreSearchedForTogether(t *testing.T) {
+	var heights []uint64
+	for height := range uint64(60) {
+		heights = append(heights, 5+height)
+	}
+	p, a := newPlay(t, at(heights...), frame.Forgot)
+	a.consents, p.actors[1].holds = true, at(5)
+	p.run(55*time.Second, nil)
+	a.LostTouch(p.now)
+	p.actors[1].holds = nil
+	p.run(2*time.Minute, nil)
+	p.same("given up", a.givenUp(), at(heights...))
+}
