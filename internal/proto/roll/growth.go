@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/net/mesh"
 )
 
@@ -14,7 +15,7 @@ const elders = 2
 // farewells would otherwise fill its roll with leavers, and a crowd is never undone.
 func (k *Keeper) reviewGrowth(now mono.Time) {
 	staying, peers := len(k.Members)-k.count(hasLeft), k.member.Peers()
-	if k.fewest = min(k.fewest, staying); staying < k.fewest+reviewStep || k.missed < reviewStep {
+	if k.fewest = min(k.fewest, staying); staying < max(k.fewest+reviewStep, frame.MaxNames/2) || k.missed < reviewStep {
 		return
 	}
 	asked := 0
