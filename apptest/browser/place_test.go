@@ -167,7 +167,11 @@ func TestSendingFromFarBackWhileTheNodeIsDownShowsTheGap(t *testing.T) {
 	ann.Say(numbered(0, 250)...)
 	ann.Say(post("Ann", "about the first", ann.Hear(1)[0].ID))
 	n := startNode(t, ann)
-	b := openTab(t, n.link())
+	n.awaitMessages(ann, 251) // a tab that watches them arrive may keep them all, and then has no gap
+	sendFromFarBack(n, openTab(t, n.link()))
+}
+
+func sendFromFarBack(n *node, b tab) {
 	b.shows("#log .quote", "number 0")
 	b.click("#log .quote")
 	b.shows(".found p", "number 0")

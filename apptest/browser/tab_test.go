@@ -68,7 +68,15 @@ func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	}
 }
 
-func (b tab) click(selector string) { b.t.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
+// click waits, as a user would, until no dialog covers the element. Such a dialog would swallow the click.
+func (b tab) click(selector string) {
+	b.t.Helper()
+	b.do(chromedp.WaitVisible(chromedp.CSS(selector)))
+	Eventually(b.t, "the dialog over "+selector+" to close", func() bool {
+		return eval[bool](b, `document.querySelector(":modal")?.contains(document.querySelector(%q)) ?? true`, selector)
+	})
+	b.do(chromedp.Click(chromedp.CSS(selector)))
+}
 
 func (b tab) write(selector, text string) {
 	b.t.Helper()
