@@ -1,8 +1,11 @@
 package browser
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -169,6 +172,26 @@ func TestSendingFromFarBackWhileTheNodeIsDownShowsTheGap(t *testing.T) {
 	n := startNode(t, ann)
 	n.awaitMessages(ann, 251) // a tab that watches them arrive may keep them all, and then has no gap
 	sendFromFarBack(n, openTab(t, n.link()))
+}
+
+func TestTheGapShowsThoughTheLastStatusIsOlderThanTheRows(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(numbered(0, 50)...)
+	n := startNode(t, ann)
+	n.awaitMessages(ann, 50)
+	old := Must(json.Marshal(n.call("GET /v1/channels", "")))
+	ann.Say(numbered(50, 250)...)
+	ann.Say(post("Ann", "about the first", ann.Hear(1)[0].ID))
+	n.awaitMessages(ann, 251)
+	sendFromFarBack(n, openTab(t, n.tunnel(func(r *http.Response) error {
+		if r.Request.URL.Path == "/v1/channels" {
+			r.Header.Del("Content-Length")
+			defer r.Body.Close()
+			r.Body = io.NopCloser(bytes.NewReader(old))
+		}
+		return nil
+	})))
 }
 
 func sendFromFarBack(n *node, b tab) {

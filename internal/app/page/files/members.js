@@ -2,12 +2,14 @@
 
 import { call } from "./api.js";
 import { ask, attempt, onSubmit, open } from "./dialogs.js";
-import { $, avatar, button, element, isolated, list, say, short } from "./dom.js";
+import { $, avatar, button, element, isolated, list, say, short, sleep } from "./dom.js";
 
 const PAGE = 200; // members fetched at a time
+const LIST_MS = 1000; // how often an open list is fetched again
 
 let current; // returns the open channel
 let names; // returns the names that its keys have used
+let pages; // how many pages of members the user has asked for
 let target; // the key or the post that the open dialog acts on
 
 const fieldsOf = (id) => $(id).querySelector("form").elements;
@@ -44,16 +46,29 @@ const lower = (id, ...request) => ask(...request).catch((error) => {
 const entry = ({ key, role }, name, ...actions) => Object.assign(element("div", "member", avatar(key, name), element("bdi", "who", name ?? ""),
   element("span", "key", short(key)), element("span", "role", role), ...actions), { title: key });
 
-async function showMembers(channel, after, signal) {
-  const { members } = await call("GET", `/channels/${channel.id}/members?limit=${PAGE}&after=${after}`, { signal });
-  $("member-list").append(...members.map((member) => {
-    const name = names().get(member.key);
-    return entry(member, name, button("", () => offerRole(member.key, name), "Change…"));
-  }));
-  Object.assign($("more-members"), { hidden: members.length < PAGE, onclick: () => {
-    $("more-members").hidden = true;
-    attempt((signal) => showMembers(channel, members.at(-1).key, signal));
-  } });
+/** Returns the first pages of a channel's members. */
+async function fetchMembers(id, signal) {
+  const members = [];
+  for (let page = 0; page < pages && members.length === page * PAGE; page++) {
+    members.push(...(await call("GET", `/channels/${id}/members?limit=${PAGE}&after=${members.at(-1)?.key ?? ""}`, { signal })).members);
+  }
+  return members;
+}
+
+async function showMembers(signal) {
+  const { id, records_synced } = current();
+  const [members, { invites }] = await Promise.all([fetchMembers(id, signal), call("GET", `/channels/${id}/invites`, { signal })]);
+  say("members-partial", !records_synced && "This node may not know of all of them yet.");
+  list($("member-list"), members.map((member) => ({ ...member, name: names().get(member.key) })), (member) =>
+    entry(member, member.name, button("", () => offerRole(member.key, member.name), "Change…")));
+  $("more-members").hidden = members.length < pages * PAGE;
+  list($("invite-list"), invites, (invite) =>
+    entry(invite, "Invite", button("moderate", () => offer("revoke-dialog", invite.key, short(invite.key)), "Revoke…")));
+}
+
+/** Keeps the lists true until their dialog closes. The banner tells of a node that does not answer. */
+async function followMembers(signal) {
+  for (await sleep(LIST_MS); !signal.aborted; await sleep(LIST_MS)) await showMembers(signal).catch(console.debug);
 }
 
 /** Connects the dialogs. changed follows each action. */
@@ -70,16 +85,14 @@ export function startMembers(channel, usedNames, changed) {
     if (key.value && key.reportValidity()) offerRole(key.value, names().get(key.value));
   };
 
+  $("more-members").onclick = () => {
+    pages++;
+    attempt(showMembers);
+  };
   $("members").onclick = () => {
-    const channel = current();
-    open("members-dialog", channel);
-    for (const id of ["member-list", "invite-list"]) $(id).replaceChildren();
-    say("members-partial", !channel.records_synced && "This node may not know of all of them yet.");
-    attempt(async (signal) => {
-      await showMembers(channel, "", signal);
-      const { invites } = await call("GET", `/channels/${channel.id}/invites`, { signal });
-      $("invite-list").append(...invites.map((invite) =>
-        entry(invite, "Invite", button("moderate", () => offer("revoke-dialog", invite.key, short(invite.key)), "Revoke…"))));
-    });
+    open("members-dialog", current());
+    pages = 1;
+    for (const id of ["member-list", "invite-list"]) list($(id), [], String);
+    attempt((signal) => showMembers(signal).finally(() => { followMembers(signal); }));
   };
 }

@@ -37,6 +37,7 @@ export class Room {
   #adrift = false; // true from when the reader asks for the end until the window is there
   #pending = []; // {id, post} of the user's messages that are saved and not in the log
   #justSaved = new Map(); // ID -> post, from the node's answer until the window or the node's word replaces it
+  #furthest = 0; // the index up to which reads have shown the log to go, since the last status may be older
   #top = 0;
   #shape; // the log's size and last row when #top was noted
   #day;
@@ -65,6 +66,8 @@ export class Room {
   async #page(side, position, limit = PAGE) {
     const entries = (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${limit}`)).messages;
     const messages = entries.filter(({ change }) => !change);
+    if (entries.length > 0) this.#furthest = Math.max(position === "end" ? 0 : this.#furthest, indexOf(entries.at(-1).position));
+    else if (side === "after") this.#furthest = 0; // a restored log may be shorter
     return messages.length === 0 && entries.length > 0 ? this.#page(side, entries.at(-1).position, limit) : messages;
   }
 
@@ -124,6 +127,7 @@ export class Room {
       this.#append((await this.#page("after", this.#last, most || 1)).slice(0, most));
     } catch (error) {
       if (!positionLost(error)) throw error;
+      this.#furthest = 0;
       if (this.#following) return this.#replace(await this.#page("before", "end"));
       if (error.code === "stale_position") return this.#relocate(patient);
       if (most > 0) await this.#moveTo(this.#last);
@@ -155,6 +159,9 @@ export class Room {
   }
 
   get #last() { return this.#rows.at(-1)?.message.position ?? this.#channel.start; }
+
+  /** True if the log is known to go on after the window. */
+  get #short() { return indexOf(this.#last) < Math.max(indexOf(this.#channel.end), this.#furthest.index); }
 
   /** Brings the room up to a status of its channel. A failure is mended by the next one. */
   update(channel) {
@@ -278,7 +285,7 @@ export class Room {
 
   #toEnd() {
     [this.#following, this.#away, this.#shape] = [true, false, undefined];
-    this.#adrift = indexOf(this.#last) < indexOf(this.#channel.end);
+    this.#adrift = this.#short;
     this.#settle();
     this.update(this.#channel);
   }
@@ -443,9 +450,8 @@ export class Room {
   }
 
   #showButtons() {
-    const { start, end } = this.#channel;
-    $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(start) + 1;
-    $("later").hidden = (this.#following && !this.#adrift) || indexOf(this.#last) >= indexOf(end);
+    $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(this.#channel.start) + 1;
+    $("later").hidden = (this.#following && !this.#adrift) || !this.#short;
   }
 
   #settle() {
