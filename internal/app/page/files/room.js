@@ -67,7 +67,7 @@ export class Room {
     const entries = (await this.#get(`/messages?${side}=${encodeURIComponent(position)}&limit=${limit}`)).messages;
     const messages = entries.filter(({ change }) => !change);
     if (entries.length > 0) this.#furthest = Math.max(position === "end" ? 0 : this.#furthest, indexOf(entries.at(-1).position));
-    else if (side === "after") this.#furthest = 0; // a restored log may be shorter
+    else if (side === "after") this.#furthest = indexOf(position); // a restored log may be shorter
     return messages.length === 0 && entries.length > 0 ? this.#page(side, entries.at(-1).position, limit) : messages;
   }
 
@@ -160,8 +160,8 @@ export class Room {
 
   get #last() { return this.#rows.at(-1)?.message.position ?? this.#channel.start; }
 
-  /** True if the log is known to go on after the window. */
-  get #short() { return indexOf(this.#last) < Math.max(indexOf(this.#channel.end), this.#furthest.index); }
+  /** How many messages are known to follow the window. */
+  get #beyond() { return Math.max(indexOf(this.#channel.end), this.#furthest) - indexOf(this.#last); }
 
   /** Brings the room up to a status of its channel. A failure is mended by the next one. */
   update(channel) {
@@ -224,7 +224,7 @@ export class Room {
 
   async #advance() {
     if (this.#last === this.#channel.end) return;
-    const far = indexOf(this.#channel.end) - indexOf(this.#last) > PAGE;
+    const far = this.#beyond > PAGE;
     if (this.#rows.length === 0 || (far && this.#following)) return this.#replace(await this.#page("before", "end"));
     // Making room would drop the top of the window, where a reader who does not follow may be. Adding none still
     // finds out whether the rows are of this log.
@@ -285,7 +285,7 @@ export class Room {
 
   #toEnd() {
     [this.#following, this.#away, this.#shape] = [true, false, undefined];
-    this.#adrift = this.#short;
+    this.#adrift = this.#beyond > 0;
     this.#settle();
     this.update(this.#channel);
   }
@@ -451,7 +451,7 @@ export class Room {
 
   #showButtons() {
     $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(this.#channel.start) + 1;
-    $("later").hidden = (this.#following && !this.#adrift) || !this.#short;
+    $("later").hidden = (this.#following && !this.#adrift) || this.#beyond <= 0;
   }
 
   #settle() {
