@@ -117,7 +117,7 @@ func (s *socket) arrived(from netip.AddrPort, datagram []byte) []byte {
 	s.traffic.received(datagram)
 	packet := s.consent.In(from, datagram)
 	if s.way != nil && len(packet) > 0 {
-		s.way.Heard(packet)
+		s.way.Heard(from, packet)
 	}
 	if s.serves != nil {
 		if answer := fallback.Answer(packet, *s.serves); answer != nil {

@@ -2,6 +2,8 @@ package skein
 
 import (
 	"context"
+	"crypto/rand"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -10,7 +12,10 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/net/fallback"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/smallfile"
@@ -53,6 +58,9 @@ type way struct {
 func (n *Node) openWay(o Options, fsys disk.FS) error {
 	w := &n.way
 	config := fallback.Config{Guess: o.Conn == nil && o.hooks.Resolver == nil, Roots: o.TunnelRoots}
+	if s, ok := n.socket.conn.(*udp.Socket); ok {
+		config.NAT64 = s.Translate
+	}
 	used := !o.NoTunnel && o.Advertise == "" && o.keep == nil
 	if used {
 		stored, _ := smallfile.Read(fsys, tunnelFile)
@@ -97,29 +105,74 @@ func (w *way) status() Way {
 	return public
 }
 
-func (w *way) Servers() (servers []fallback.Server, awake bool) {
+func (w *way) Servers() (servers []fallback.Server, needs []fallback.Need, awake bool) {
 	w.node.step(func(e *engine.Node, _ mono.Time) {
-		channels := slices.DeleteFunc(e.Channels(), func(c *engine.Channel) bool { return !c.Awake() })
-		keepers := map[fleet.Keeper]bool{}
-		for _, c := range channels {
-			for _, k := range keepersOf(c) {
-				keepers[k] = true
+		keepers := keeperServers{}
+		introducer := func(in directory.Introducer) fallback.Server {
+			return fallback.Server{Name: in.Name, Addrs: e.Directory.Addrs(in.Name), Doubted: in.Doubted}
+		}
+		for _, c := range slices.DeleteFunc(e.Channels(), func(c *engine.Channel) bool { return !c.Awake() }) {
+			needs = append(needs, fallback.Need{
+				Keepers:     convert(keepersOf(c), func(k fleet.Keeper) fallback.Server { return keepers.add(k, c.Fleet()) }),
+				Introducers: convert(introducersOf(e, c), introducer), Troubled: troubled(e, c),
+			})
+		}
+		var called fallback.Need // as by an attach
+		for _, server := range e.Called() {
+			if _, known := keepers[fleet.Keeper(server)]; !known {
+				called.Keepers = append(called.Keepers, keepers.add(fleet.Keeper(server), nil))
 			}
 		}
-		for _, server := range e.Called() {
-			keepers[fleet.Keeper(server)] = true
-		}
-		if awake = len(channels)+len(keepers) > 0; !awake {
-			return
-		}
-		for k := range keepers {
-			servers = append(servers, fallback.Server{Name: k.Addr.String(), Addrs: []netip.AddrPort{k.Addr}, Key: k.Key})
-		}
-		for _, in := range e.Directory.All() {
-			servers = append(servers, fallback.Server{Name: in.Name, Addrs: e.Directory.Addrs(in.Name), Doubted: in.Doubted})
+		if awake = len(needs)+len(keepers) > 0; awake {
+			servers, needs = slices.AppendSeq(convert(e.Directory.All(), introducer), maps.Values(keepers)), append(needs, called)
 		}
 	})
-	return servers, awake
+	return servers, needs, awake
+}
+
+type keeperServers map[fleet.Keeper]fallback.Server
+
+// add takes a keeper, and the list that names it or nil.
+func (all keeperServers) add(k fleet.Keeper, list *fleet.List) fallback.Server {
+	s := all[k]
+	if s.Name == "" {
+		s = fallback.Server{Name: k.Addr.String(), Addrs: []netip.AddrPort{k.Addr}, Key: k.Key}
+	}
+	if list != nil && s.Inquiry == nil {
+		s.Inquiry, _ = fleet.Inquiry{List: list.Number}.Seal(list.Fleet, rand.Reader) // that never fails
+	}
+	all[k] = s
+	return s
+}
+
+// introducersOf returns a channel's and the node's, without the tunnels.
+func introducersOf(e *engine.Node, c *engine.Channel) []directory.Introducer {
+	addrs, names := e.Directory.Own()
+	all := append(c.Introducers(), e.Directory.Describe(directory.List{Addrs: addrs, Names: names})...)
+	return slices.DeleteFunc(all, func(in directory.Introducer) bool { return hosts.IsTunnel(in.Name) })
+}
+
+// troubled reports whether a channel that has servers gets too little from them or from its neighbours.
+func troubled(e *engine.Node, c *engine.Channel) bool {
+	if !c.Awake() {
+		return false
+	}
+	stalled, alone := c.Trouble()
+	if !stalled && !alone {
+		return false
+	}
+	introducers := introducersOf(e, c)
+	if len(introducers) == 0 {
+		return len(keepersOf(c)) > 0 || stalled && len(e.Called()) > 0
+	}
+	return stalled || !slices.ContainsFunc(introducers, func(in directory.Introducer) bool { return in.State == mesh.Reachable })
+}
+
+func (w *way) Troubled() (found bool) {
+	w.node.step(func(e *engine.Node, _ mono.Time) {
+		found = slices.ContainsFunc(e.Channels(), func(c *engine.Channel) bool { return troubled(e, c) })
+	})
+	return found
 }
 
 // keepersOf returns a channel's keepers by the fleet's list, or else by the invite.

@@ -22,6 +22,8 @@ import (
 type firewalled struct {
 	*net.UDPConn
 	shut atomic.Bool
+	// except, unless nil, says what passes even then.
+	except func(remote netip.AddrPort, size int) bool
 }
 
 func newFirewalled(shut bool) *firewalled {
@@ -30,8 +32,16 @@ func newFirewalled(shut bool) *firewalled {
 	return f
 }
 
+func (f *firewalled) drops(remote netip.AddrPort, size int) bool {
+	return f.shut.Load() && (f.except == nil || !f.except(remote, size))
+}
+
+func (f *firewalled) isAt(addr netip.AddrPort, _ int) bool {
+	return addr.String() == f.LocalAddr().String()
+}
+
 func (f *firewalled) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
-	if f.shut.Load() {
+	if f.drops(to, len(data)) {
 		return len(data), nil
 	}
 	return f.UDPConn.WriteToUDPAddrPort(data, to)
@@ -39,7 +49,7 @@ func (f *firewalled) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, er
 
 func (f *firewalled) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	for {
-		if size, from, err := f.UDPConn.ReadFromUDPAddrPort(into); err != nil || !f.shut.Load() {
+		if size, from, err := f.UDPConn.ReadFromUDPAddrPort(into); err != nil || !f.drops(from, size) {
 			return size, from, err
 		}
 	}
@@ -224,4 +234,36 @@ func TestABlockedNodeSaysWhyAndRecovers(t *testing.T) {
 	}
 	Check(proxied.SetProxy(""))
 	w.converse(t, c)
+}
+
+func TestAChannelInTheOfficeGoesOnBesideATunnel(t *testing.T) {
+	t.Parallel()
+	w, his, hers := newWalledChannel(t), newFirewalled(true), newFirewalled(true)
+	his.except, hers.except = hers.isAt, his.isAt
+	node, outside := w.enter(t, t.TempDir(), skein.Options{Conn: his, TunnelRoots: w.roots})
+	w.converse(t, outside)
+	colleague := Must(Open(t, t.TempDir(), skein.Options{Conn: hers}).Join(skein.NewInvite("lunch")))
+	inside := Must(node.Join(colleague.Invite()))
+	Check(inside.WaitConfirmed(Context(t), Must(inside.Send(Context(t), "", []byte("soup")))))
+	w.converse(t, outside)
+}
+
+func TestAnIntroducerInTheOfficePreventsNoTunnel(t *testing.T) {
+	t.Parallel()
+	w, office, conn := newWalledChannel(t), newWalledChannel(t), newFirewalled(true)
+	conn.except = office.introducer.isAt
+	node, inv := Open(t, t.TempDir(), skein.Options{Conn: conn, TunnelRoots: w.roots}), skein.NewInvite("lunch")
+	Check(inv.AddIntroducers(office.introducer.LocalAddr().String()))
+	inside := Must(node.Join(inv))
+	Eventually(t, "the introducer's answer", func() bool { return inside.Status().Introducers[0].State == "reachable" })
+	w.converse(t, Must(node.Join(w.ann.Channel.Invite())))
+}
+
+func TestAPathThatPassesOnlyShortPacketsIsLeft(t *testing.T) {
+	t.Parallel()
+	w, conn := newWalledChannel(t), newFirewalled(true)
+	conn.except = func(_ netip.AddrPort, size int) bool { return size <= 500 }
+	long := w.ann.Say(strings.Repeat("long", 500))
+	_, c := w.enter(t, t.TempDir(), skein.Options{Conn: conn, TunnelRoots: w.roots})
+	Eventually(t, "the long message", func() bool { return c.State(long) != skein.Unknown })
 }

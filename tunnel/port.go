@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/consent"
+	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/net/websock"
 )
 
@@ -27,8 +30,10 @@ const (
 
 // port is one member's tunnel: its stream, and the UDP socket that stands for it.
 type port struct {
-	server        *Server
-	member        netip.Addr
+	server *Server
+	member netip.Addr
+	// hidden is true if that may be a balancer's address, and the member anywhere.
+	hidden        bool
 	stream        *websock.Conn
 	conn          *net.UDPConn
 	rate, lookups *rate.Limiter
@@ -75,8 +80,11 @@ func (p *port) run(ctx context.Context) {
 
 // inBounds keeps a member from the internet out of the server's private network, and everybody off its links.
 func (p *port) inBounds(to netip.AddrPort) bool {
-	ip := to.Addr()
-	return hosts.Dialable(to) && (ip.IsGlobalUnicast() || ip.IsLoopback()) && hosts.ScopeOf(ip) >= hosts.ScopeOf(p.member)
+	ip, least := to.Addr(), hosts.ScopeOf(p.member)
+	if p.hidden {
+		least = hosts.Global
+	}
+	return hosts.Dialable(to) && (ip.IsGlobalUnicast() || ip.IsLoopback()) && hosts.ScopeOf(ip) >= least
 }
 
 func (p *port) now() mono.Time { return mono.Time(time.Since(p.opened)) }
@@ -124,13 +132,20 @@ func (p *port) lookUp(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host) // the member asks again
-	answer := name
+	if found := p.reachable(ips, number, udp.OwnAddrs); len(found) > 0 {
+		p.stream.Say(ctx, name+" "+strings.Join(found, " "))
+	}
+}
+
+// reachable returns those of a name's addresses that the member may use. A hosts file often gives loopback for the machine's own name.
+func (p *port) reachable(ips []netip.Addr, number uint16, own func() []netip.Addr) (found []string) {
+	if slices.ContainsFunc(ips, netip.Addr.IsLoopback) {
+		ips = append(ips, own()...)
+	}
 	for _, ip := range ips {
 		if addr := netip.AddrPortFrom(ip.Unmap(), number); p.inBounds(addr) {
-			answer += " " + addr.String()
+			found = append(found, addr.String())
 		}
 	}
-	if answer != name {
-		p.stream.Say(ctx, answer)
-	}
+	return found
 }

@@ -5,10 +5,12 @@ package tunnel
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -77,7 +79,8 @@ func (s *Server) Stats() Stats {
 // ServeHTTP runs one member's tunnel.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	member := clientOf(r)
-	leave, err := s.admit(member)
+	hidden := hosts.ScopeOf(member) < hosts.Global && !forwardedFor(r).IsValid() && !dialledPrivately(r, member)
+	leave, err := s.admit(member, hidden)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusTooManyRequests)
 		return
@@ -92,23 +95,47 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = socket.Close(websocket.StatusTryAgainLater, "the server has no port left") // the member may have gone
 		return
 	}
-	newPort(s, member, websock.New(socket), conn).run(r.Context())
+	p := newPort(s, member, websock.New(socket), conn)
+	p.hidden = hidden
+	p.run(r.Context())
 }
 
-// clientOf returns the member's address. A request in the clear from the server's own network has come through a
-// reverse proxy, which names the member last in X-Forwarded-For.
-func clientOf(r *http.Request) netip.Addr {
+func peerOf(r *http.Request) netip.Addr {
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // a Unix socket has none, and is as near as loopback
-	if r.TLS == nil && hosts.ScopeOf(peer.Addr()) < hosts.Global {
-		chain := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
-		if last, err := netip.ParseAddr(strings.TrimSpace(chain[strings.LastIndex(chain, ",")+1:])); err == nil {
-			return last.Unmap()
-		}
-	}
 	return peer.Addr().Unmap()
 }
 
-func (s *Server) admit(member netip.Addr) (leave func(), err error) {
+// clientOf returns the member's address.
+func clientOf(r *http.Request) netip.Addr { return cmp.Or(forwardedFor(r), peerOf(r)) }
+
+// forwardedFor returns zero unless a request has come in the clear from the server's own network. That is a reverse
+// proxy's, which names the member last in X-Forwarded-For, with a port or without.
+func forwardedFor(r *http.Request) netip.Addr {
+	if r.TLS != nil || hosts.ScopeOf(peerOf(r)) == hosts.Global {
+		return netip.Addr{}
+	}
+	chain := strings.Join(r.Header.Values("X-Forwarded-For"), ",")
+	last := strings.TrimSpace(chain[strings.LastIndex(chain, ",")+1:])
+	addr, _ := netip.ParseAddr(last)
+	withPort, _ := netip.ParseAddrPort(last)
+	return cmp.Or(addr, withPort.Addr()).Unmap()
+}
+
+// dialledPrivately reports whether a request from a private address was also made to one. Otherwise it may have come from
+// the internet, through a balancer.
+func dialledPrivately(r *http.Request, peer netip.Addr) bool {
+	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout/2)
+	defer cancel()
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", (&url.URL{Host: r.Host}).Hostname()) // a name that has none proves nothing
+	widest := hosts.Nowhere
+	for _, ip := range ips {
+		widest = max(widest, hosts.ScopeOf(ip.Unmap()))
+	}
+	return widest >= max(hosts.ScopeOf(peer), hosts.Loopback) && widest < hosts.Global
+}
+
+// admit leaves the quota of an address to the balancer that hides it.
+func (s *Server) admit(member netip.Addr, hidden bool) (leave func(), err error) {
 	network, _ := member.Prefix(min(member.BitLen(), 64)) // the length fits
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -116,7 +143,7 @@ func (s *Server) admit(member netip.Addr) (leave func(), err error) {
 	case uint(s.stats.Members) >= s.limits.Members:
 		s.stats.Refused++
 		return nil, errors.New("the server has as many tunnels as it takes")
-	case s.byNetwork[network] >= s.limits.PerAddress:
+	case s.byNetwork[network] >= s.limits.PerAddress && !hidden:
 		s.stats.Refused++
 		return nil, errors.New("the server has as many tunnels as it takes from one address")
 	}

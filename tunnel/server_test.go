@@ -7,12 +7,14 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/consent"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // serving returns a server as behind a reverse proxy, and a way to open a tunnel from any address.
@@ -116,5 +118,33 @@ func TestAMemberOverItsRateLosesPackets(t *testing.T) {
 		if stats := server.Stats(); stats.BytesOut > 2e6 {
 			t.Fatalf("16 s of its rate have passed: %+v", stats)
 		}
+	}
+}
+
+func TestAMemberBehindABalancerReachesNoPrivateAddress(t *testing.T) {
+	server := NewServer(Limits{PerAddress: 1})
+	front := httptest.NewServer(server)
+	t.Cleanup(front.Close)
+	service, addr := listening(t)
+	sendBy := func(host string) {
+		socket, _, err := websocket.Dial(t.Context(), front.URL, &websocket.DialOptions{Host: host})
+		Check(err)
+		t.Cleanup(func() { _ = socket.CloseNow() })
+		send(t, socket, addr, "from the internet")
+	}
+	sendBy("127.0.0.1")
+	Check(service.SetReadDeadline(time.Now().Add(5 * time.Second)))
+	size, _ := service.Read(make([]byte, 100))
+	unmet.Bound(t, size == 0, "a changed client behind a balancer that names a private host should reach nothing, and sends %d bytes", size)
+	sendBy("198.51.100.1")
+	sendBy("198.51.100.1")
+	Eventually(t, "two barred packets", func() bool { return server.Stats().Barred >= 2 })
+}
+
+func TestANameForLoopbackStandsForTheMachine(t *testing.T) {
+	own := []netip.Addr{netip.MustParseAddr("198.51.100.1")}
+	p := &port{member: netip.MustParseAddr("192.0.2.1")}
+	if got := p.reachable([]netip.Addr{netip.MustParseAddr("127.0.1.1")}, 7400, func() []netip.Addr { return own }); len(got) != 1 || got[0] != "198.51.100.1:7400" {
+		t.Errorf("the member is told %v", got)
 	}
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -49,7 +50,9 @@ func (l limits) server(handler http.Handler) *http.Server {
 			switch state {
 			case http.StateNew:
 				if open.Add(1) > l.connections {
-					_, _ = io.WriteString(conn, overloaded) // a new connection has room, so this does not wait
+					if _, secured := conn.(*tls.Conn); !secured { // there a write would wait for the client's hello
+						_, _ = io.WriteString(conn, overloaded) // a new connection has room, so this does not wait
+					}
 					conn.Close()
 				} else if tcp, ok := conn.(*net.TCPConn); ok {
 					_ = tcp.SetWriteBuffer(sendBuffer)

@@ -1,13 +1,9 @@
 package fallback
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
-	"slices"
+	"hash/maphash"
 	"time"
-
-	"kestrel.example/skein/internal/format/hosts"
 )
 
 const (
@@ -35,7 +31,7 @@ func (w *Way) Run(ctx context.Context) {
 			stood, since = status, time.Now()
 		}
 		pause := min(max(time.Since(since)/4, reviewSoonest), reviewRarest)
-		if status.Err != nil && !status.Blocked {
+		if status.Err != nil && !status.Blocked && status.Tunnel == "" {
 			pause = min(max(time.Since(since), reviewRarest), serverProof)
 		} else if status.Tunnel != "" && w.current == nil { // it sleeps, and a Sync may come at any time
 			pause = probeEvery
@@ -67,7 +63,12 @@ func (w *Way) await(ctx context.Context, next time.Time) bool {
 			if doubted = w.doubted; w.current != nil {
 				return true
 			}
+		case <-w.active:
+			if w.hunts.note(w.node.Troubled()); w.hunts.troubled() && w.hunts.due() {
+				return true
+			}
 		case <-w.stirred:
+			w.hunts.hasten()
 			if doubted = w.doubted; w.current != nil {
 				return true
 			}
@@ -92,45 +93,50 @@ func (w *Way) suspicion() (resumes, doubted bool) {
 	return w.resumes(), w.silence.doubted()
 }
 
-// review tests the present way, and looks for another if that fails.
+// review tests the present way, and looks for another if that fails some channel.
 func (w *Way) review(ctx context.Context) {
-	servers, awake := w.node.Servers()
-	if servers = w.choose(servers); awake && len(servers) == 0 {
-		w.use(nil)
-	}
-	if w.current != nil && len(servers) > 0 {
-		w.token.probe(servers, w.node.SendUDP)
-		if w.prove(ctx, w.current) == nil {
-			return
+	w.mu.Lock()
+	w.seed = maphash.MakeSeed()
+	w.mu.Unlock()
+	servers, awake := w.servers()
+	if len(servers) == 0 {
+		if w.hangUp(); awake {
+			w.use(nil)
 		}
-	}
-	if w.hangUp(); len(servers) > 0 && ctx.Err() == nil {
-		w.search(ctx, servers)
-	}
-}
-
-func (w *Way) servers() []Server {
-	all, _ := w.node.Servers()
-	return w.choose(all)
-}
-
-// choose returns some of the servers, in a random order so that members spread over them. The last tunnel comes
-// first, and then those that are named.
-func (w *Way) choose(all []Server) []Server {
-	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	rank := func(s Server) int {
-		switch {
-		case s.url() == w.last:
-			return 0
-		case hosts.IsTunnel(s.Name):
-			return 1
-		}
-		return 2
+		return
 	}
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	slices.SortStableFunc(all, func(a, b Server) int { return cmp.Compare(rank(a), rank(b)) })
-	return all[:min(len(all), maxServers)]
+	w.short, w.wide = answers{}, answers{}
+	w.routes.forget(w.silence.sentAt)
+	w.mu.Unlock()
+	if w.current != nil && w.keeps(ctx, servers) || ctx.Err() != nil {
+		return
+	}
+	before := w.current
+	if w.search(ctx, servers) && (w.current == nil || w.current == before) {
+		w.hunts.putOff()
+	}
+}
+
+// keeps reports whether to go on with the tunnel in use, and seek no other for now. It closes one that is dead.
+func (w *Way) keeps(ctx context.Context, servers []Server) bool {
+	s := w.current
+	w.probeUDP(servers)
+	switch carries, alive := w.test(ctx, s); {
+	case !alive:
+		w.hangUp()
+		return false
+	case !carries: // links may need it although all servers are down
+		return w.Status().Err != nil && !w.hunts.due()
+	}
+	if w.fail(nil); !w.hunts.due() || !w.hunts.troubled() && w.holds(func() bool { return w.needs.met(s.answers, w.wide) }) {
+		return true
+	}
+	if !w.survey(ctx, s) {
+		return false
+	}
+	w.hunts.looks = 0 // the trouble is not the way's
+	return true
 }
 
 // use sends the node's packets through s from now on, or over UDP if that is nil.
@@ -141,7 +147,7 @@ func (w *Way) use(s *stream) {
 	w.current, w.moved, w.last, w.failure = s, s != nil, "", nil
 	w.silence.anybody, w.silence.servers = tries{}, tries{}
 	if s != nil {
-		w.last = s.url
+		w.last, w.routes = s.url, newRoutes(w.silence.sentAt, w.short, w.wide)
 	}
 	w.mu.Unlock()
 	if moved {
@@ -153,6 +159,7 @@ func (w *Way) hangUp() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.current != nil {
+		w.lastWasPoor = !w.needs.met(w.current.answers, w.wide)
 		w.current.close()
 		w.current = nil
 	}

@@ -22,14 +22,15 @@ const (
 
 var errNoTunnel = errors.New("no tunnel is named")
 
-// attempt is the end of one dial.
+// attempt is the end of one dial. The stream is nil unless it has opened.
 type attempt struct {
 	stream *stream
 	err    error
 }
 
-// search races UDP against the servers' tunnels, and uses the first way on which a server answers.
-func (w *Way) search(ctx context.Context, servers []Server) {
+// search races UDP against the servers' tunnels, and uses the first that serves better than the present way.
+// It reports whether it has run to its end.
+func (w *Way) search(ctx context.Context, servers []Server) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := udpPatience
@@ -41,26 +42,33 @@ func (w *Way) search(ctx context.Context, servers []Server) {
 
 	waiting, ended := w.candidates(servers), make(chan attempt)
 	var failures []string
+	var mute *stream
+	defer func() {
+		if mute != nil && mute != w.current {
+			mute.close()
+		}
+	}()
 	probe, dial := time.After(0), time.After(patience)
 	for probes, all := 0, len(waiting); ; {
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-w.open:
 			w.use(nil)
-			return
+			return true
 		case <-w.stirred: // what is under way is of the last network, or the node sleeps
 			w.stirred.raise()
 			w.doubted.raise()
-			return
+			return false
 		case <-probe:
-			if w.token.probe(w.servers(), w.node.SendUDP); probes < searchProbes-1 {
+			servers, _ = w.servers()
+			if w.probeUDP(servers); probes < searchProbes-1 {
 				probe, probes = time.After(probeEvery), probes+1
 			}
 		case <-dial:
 			if all == 0 {
-				w.fail(errNoTunnel)
-				return
+				w.settle(errNoTunnel, nil)
+				return true
 			}
 			if len(waiting) > 0 {
 				next := waiting[0]
@@ -70,14 +78,34 @@ func (w *Way) search(ctx context.Context, servers []Server) {
 		case a := <-ended:
 			if a.err == nil {
 				w.use(a.stream)
-				return
+				return true
+			}
+			if a.stream != nil && mute == nil && a.stream.url == w.last && errors.Is(a.err, errMute) {
+				mute = a.stream
+			} else if a.stream != nil {
+				a.stream.close()
 			}
 			if failures, dial = append(failures, a.err.Error()), time.After(0); len(failures) == all {
 				slices.Sort(failures)
-				w.fail(errors.New(strings.Join(failures, "; ")))
-				return
+				w.settle(errors.New(strings.Join(failures, "; ")), mute)
+				return true
 			}
 		}
+	}
+}
+
+// settle ends a search in which no tunnel has served better. Mute, unless nil, is the node's last tunnel, which has opened
+// again. If UDP brings nothing either, members may be reached through that.
+func (w *Way) settle(why error, mute *stream) {
+	switch {
+	case w.current != nil && w.holds(func() bool { return len(w.current.answers) > 0 }):
+	case w.current == nil && w.holds(func() bool { return len(w.wide)+len(w.short) > 0 }):
+		w.use(nil)
+	case w.current == nil && mute != nil && w.holds(func() bool { return !w.silence.broken }):
+		w.use(mute)
+		w.fail(why)
+	default:
+		w.fail(why)
 	}
 }
 
@@ -96,9 +124,12 @@ func (w *Way) candidates(servers []Server) (found []Server) {
 func (w *Way) attempt(ctx context.Context, server Server, ended chan<- attempt) {
 	s, err := w.dial(ctx, server)
 	if err == nil {
-		if err = w.prove(ctx, s); err != nil {
-			s.close()
-		}
+		err = w.prove(ctx, s, func() bool {
+			if w.current != nil {
+				return w.needs.gainBy(s.answers, w.wide, w.current.answers) && !w.needs.gainBy(w.current.answers, w.wide, s.answers)
+			}
+			return w.needs.gainBy(s.answers, w.wide) || len(w.wide) == 0
+		})
 	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", server.url(), err)
@@ -106,7 +137,7 @@ func (w *Way) attempt(ctx context.Context, server Server, ended chan<- attempt) 
 	select {
 	case ended <- attempt{s, err}:
 	case <-ctx.Done():
-		if err == nil {
+		if s != nil {
 			s.close()
 		}
 	}

@@ -1,11 +1,12 @@
 // Package fallback moves a node's packets into a tunnel while its network blocks UDP, and back. It changes the way
-// only on proof: a server answers through the tunnel while none answers over UDP, or one answers over UDP again.
+// only on proof: some channel's servers answer better through the tunnel than over UDP, or none do any more.
 package fallback
 
 import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"hash/maphash"
 	"net/netip"
 	"net/url"
 	"sync"
@@ -24,12 +25,16 @@ type Server struct {
 	Doubted bool
 	// Key is a keeper's, or zero.
 	Key wire.Key
+	// Inquiry, unless nil, is a packet that a keeper's successor answers.
+	Inquiry []byte
 }
 
 // Node is what a Way needs of its node. Send and Heard call none of it.
 type Node interface {
-	// Servers returns the node's, unless it sleeps.
-	Servers() (servers []Server, awake bool)
+	// Servers returns the node's, and what its channels need of them, unless it sleeps.
+	Servers() (servers []Server, needs []Need, awake bool)
+	// Troubled reports whether any of those needs is.
+	Troubled() bool
 	// SendUDP sends a packet past any tunnel.
 	SendUDP(to netip.AddrPort, packet []byte)
 	// Receive takes a packet from the tunnel.
@@ -50,6 +55,8 @@ type Config struct {
 	Roots *x509.CertPool
 	// Last is the Tunnel of the status with which the node's last run ended.
 	Last string
+	// NAT64, unless nil, returns the IPv6 address that stands for an IPv4 one, if the network needs that.
+	NAT64 func(netip.AddrPort) (netip.AddrPort, bool)
 }
 
 // Status describes a Way.
@@ -63,14 +70,16 @@ type Status struct {
 
 // Way chooses how one node's packets travel.
 type Way struct {
-	node     Node
-	config   Config
-	token    token
-	proxy    atomic.Pointer[url.URL]
-	sessions tls.ClientSessionCache
-	workers  sync.WaitGroup
-	// These tell Run that the way is in doubt, that it is to look again at once, and that a probe was answered over UDP.
-	doubted, stirred, open signal
+	node   Node
+	config Config
+	// The answers to short probes carry token, and those to the longest wideToken.
+	token, wideToken token
+	proxy            atomic.Pointer[url.URL]
+	sessions         tls.ClientSessionCache
+	workers          sync.WaitGroup
+	// These tell Run that the way is in doubt, that it is to look again at once, that UDP serves, and that the node is sending.
+	doubted, stirred, open, active signal
+	hunts                          hunts
 
 	mu      sync.Mutex // guards all below
 	silence silence
@@ -81,6 +90,14 @@ type Way struct {
 	// last is the URL of the latest tunnel, until UDP works.
 	last    string
 	failure error
+	// lastWasPoor is true if that tunnel has left a need unmet.
+	lastWasPoor bool
+	routes      routes
+	activeAt    mono.Time
+	// These are of the latest review: what orders its servers, the needs that it covers, and who has answered each kind of probe over UDP.
+	seed        maphash.Seed
+	needs       needs
+	short, wide answers
 }
 
 // signal wakes one goroutine, however often it was raised meanwhile.
@@ -106,34 +123,56 @@ func (s signal) clear() {
 func New(node Node, config Config) *Way {
 	w := &Way{
 		node: node, config: config, last: config.Last, sessions: tls.NewLRUClientSessionCache(maxServers),
-		doubted: newSignal(), stirred: newSignal(), open: newSignal(),
+		doubted: newSignal(), stirred: newSignal(), open: newSignal(), active: newSignal(),
+		seed: maphash.MakeSeed(), short: answers{}, wide: answers{},
 	}
 	rand.Read(w.token[:])
+	rand.Read(w.wideToken[:])
 	return w
 }
 
-// Send is shown each packet that the node sends. It reports whether that is the tunnel's to carry, and whether it had room.
+// Send is shown each packet that the node sends. It reports whether that is the tunnel's alone to carry, and whether it had room.
 func (w *Way) Send(now mono.Time, to netip.AddrPort, packet []byte) (taken, sent bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.silence.sent(now, packet) || w.resumes() {
 		w.doubted.raise()
 	}
-	return w.current != nil, w.current != nil && w.current.conn.Send(to, packet)
+	if now >= w.activeAt {
+		w.activeAt = now.Add(troubleEvery)
+		w.active.raise()
+	}
+	if w.current == nil {
+		return false, false
+	}
+	way := w.routes.to(now, to)
+	return way == byTunnel, way != byUDP && w.current.conn.Send(to, packet)
 }
 
 // resumes reports whether the node has no tunnel now, and probably needs one.
 func (w *Way) resumes() bool { return w.current == nil && w.last != "" && w.failure == nil }
 
 // Heard is shown each packet that comes over UDP.
-func (w *Way) Heard(packet []byte) {
+func (w *Way) Heard(from netip.AddrPort, packet []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.current == nil {
-		w.silence.heard(packet)
+	now, short, wide := w.silence.sentAt, w.token.answeredBy(packet), w.wideToken.answeredBy(packet)
+	if short {
+		w.short.add(from)
+	} else if wide {
+		w.wide.add(from)
 	}
-	if w.token.answeredBy(packet) || w.failure != nil && fromServer(packet) {
-		w.open.raise()
+	switch {
+	case w.current == nil:
+		if w.silence.heard(packet); wide && w.needs.met(w.wide) || w.failure != nil && !short && fromServer(packet) {
+			w.open.raise()
+		}
+	case wide:
+		if w.routes.note(now, from, byUDP); !w.needs.gainBy(w.current.answers, w.wide) {
+			w.open.raise()
+		}
+	case !fromServer(packet):
+		w.routes.heard(now, from, packet)
 	}
 }
 
@@ -157,8 +196,8 @@ func (w *Way) Stir() {
 func (w *Way) Status() Status {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.failure != nil {
+	if w.failure != nil && w.current == nil {
 		return Status{Err: w.failure, Blocked: !w.silence.broken}
 	}
-	return Status{Tunnel: w.last}
+	return Status{Tunnel: w.last, Err: w.failure}
 }

@@ -58,6 +58,16 @@ func (s *Socket) NeedsNAT64() bool {
 	return s.nat64.active
 }
 
+// Translate returns the address at which NAT64 reaches another, and whether that is the way there.
+func (s *Socket) Translate(to netip.AddrPort) (netip.AddrPort, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.nat64.active || !translatable(to.Addr()) {
+		return to, false
+	}
+	return s.nat64.outward(to), true
+}
+
 // LearnNAT64 takes the addresses of NAT64Name, and reports whether they show a prefix. If not, the last one stays in
 // use, which at first is the well-known one.
 func (s *Socket) LearnNAT64(addrs []netip.Addr) bool {

@@ -155,3 +155,6 @@ func (c *Conn) read(ctx context.Context, h Handler) error {
 		}
 	}
 }
+
+// Ping reports whether the other end answers before the stream or ctx ends.
+func (c *Conn) Ping(ctx context.Context) bool { return c.socket.Ping(ctx) == nil }
