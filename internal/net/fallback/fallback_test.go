@@ -40,9 +40,13 @@ func TestAKeeperShowsItsKeyOrAnAuthoritysWord(t *testing.T) {
 		if server.StartTLS(); c.trusted {
 			roots.AddCert(server.Certificate())
 		}
-		config := New(nil, Config{Roots: roots}).tlsConfig(Server{Key: c.listed, Addrs: []netip.AddrPort{netip.MustParseAddrPort(c.at)}})
-		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), config)
+		w, keeper := New(nil, Config{Roots: roots}), Server{Key: c.listed, Addrs: []netip.AddrPort{netip.MustParseAddrPort(c.at)}}
+		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), w.tlsConfig(keeper))
+		if (err == nil) != (c.want || c.shown != nil) { // another keeper's tunnel opens, but is not believed to be this one's
+			t.Errorf("%s: the handshake gives %v", name, err)
+		}
 		if err == nil {
+			err = w.verify(keeper, conn.ConnectionState())
 			conn.Close()
 		}
 		if server.Close(); (err == nil) != c.want {
