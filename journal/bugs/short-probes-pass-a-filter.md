@@ -1,0 +1,8 @@
+# Short probes kept a member out of the tunnel
+
+- **Found by** a model acting as tester, at bd7c819.
+- **How it showed.** The path dropped UDP over 500 bytes. A message of 2,000 had not come in 90 s (real).
+- **Cause.** A probe had 17 bytes.
+- **Fix.** Only a probe of 1,096 bytes shows that UDP works, and its answer is as long. A channel that has neighbours and stays behind causes a search.
+- **Tests.** `TestAPathThatPassesOnlyShortPacketsIsLeft` fails without the fix. `filtered_udp_takes_no_tunnel` passes (real).
+- **Cost.** A search sends a silent server up to 11 KB. A server that runs bd7c819 answers briefly, so only the way there is tested.
