@@ -256,7 +256,7 @@ func TestAnIntroducerInTheOfficePreventsNoTunnel(t *testing.T) {
 	Check(inv.AddIntroducers(office.introducer.LocalAddr().String()))
 	inside := Must(node.Join(inv))
 	Eventually(t, "the introducer's answer", func() bool { return inside.Status().Introducers[0].State == "reachable" })
-	w.converse(t, Must(node.Join(w.ann.Channel.Invite())))
+	w.converse(t, Must(node.Join(w.ann.Invite())))
 }
 
 func TestAPathThatPassesOnlyShortPacketsIsLeft(t *testing.T) {
