@@ -35,4 +35,4 @@ func (m movePart) Take(items [][]byte) {
 }
 
 // Storing goes by the passes, which are in the same file.
-func (m movePart) Storing() bool { return m.channel.wallet.Storing() }
+func (m movePart) Storing() bool { return m.channel.Storing() }
