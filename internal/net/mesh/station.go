@@ -51,6 +51,21 @@ type station struct {
 	doubted bool
 	// scoutedAt is when one channel last asked for all.
 	scoutedAt mono.Time
+	// lostAt is when it last stopped answering, or 0.
+	lostAt mono.Time
+}
+
+// LostIntroducersAt returns when the first of the group's introducers last stopped answering, if all that ever answered have done so. Otherwise it returns 0.
+func (g *Group) LostIntroducersAt() (at mono.Time) {
+	for _, v := range g.rendezvous.visits {
+		if v.lostAt == 0 && v.state == Reachable {
+			return 0
+		}
+		if v.lostAt != 0 && (at == 0 || v.lostAt < at) {
+			at = v.lostAt
+		}
+	}
+	return at
 }
 
 // Reachability returns what the node knows of the introducer at addr.
@@ -110,6 +125,9 @@ func (n *Node) mayAsk(now mono.Time, s *station, limit time.Duration) bool {
 	s.silent, s.triedAt = s.silent+1, now
 	s.nextAt = n.withKeepAlive(now, n.about(backoff(n.atPace(registerEvery), (s.silent-failingAfter)/retriesPerDoubling, limit)))
 	if s.silent > failingAfter {
+		if s.state == Reachable {
+			s.lostAt = now
+		}
 		n.setReachability(now, s, Unreachable)
 	}
 	return true

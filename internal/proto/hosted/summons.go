@@ -19,7 +19,7 @@ const (
 	// unkeptLife is how long one list of those IDs serves.
 	unkeptLife = 250 * time.Millisecond
 	// Up to about rationed of the visitors that come within rationMemory are summoned for a need that they all share.
-	rationed, rationMemory = 128, 20 * time.Second
+	rationed, rationMemory = 640, 20 * time.Second
 )
 
 // Summoner is what a keeper knows of the messages that it cannot take.

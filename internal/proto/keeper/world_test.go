@@ -51,6 +51,7 @@ type node struct {
 	keeper       *keeper.Keeper
 	boots        byte
 	cutOff       bool
+	onEvent      func(engine.Event)
 	skew         time.Duration
 }
 
@@ -119,7 +120,11 @@ func (n *node) Packet(to netip.AddrPort, data []byte, _ []engine.Cargo) {
 	}
 }
 
-func (n *node) Event(engine.Event) {}
+func (n *node) Event(e engine.Event) {
+	if n.onEvent != nil {
+		n.onEvent(e)
+	}
+}
 
 func (w *world) run(d time.Duration) {
 	for range d / step {

@@ -37,6 +37,22 @@ func (r *Returned) Has(id wire.ID) bool { return r.all[id] }
 // IDs returns all that wait, ascending.
 func (r *Returned) IDs() []wire.ID { return slices.SortedFunc(maps.Keys(r.all), wire.ID.Compare) }
 
+// Len counts them.
+func (r *Returned) Len() int { return len(r.all) }
+
+// After returns up to limit of the lowest that follow an ID, as far as the log has them.
+func (r *Returned) After(after wire.ID, limit int, get func(wire.ID) *wire.Bundle) (messages []*wire.Message) {
+	for _, id := range r.IDs() {
+		if id.Compare(after) <= 0 || len(messages) == limit {
+			continue
+		}
+		if b := get(id); b != nil {
+			messages = append(messages, &b.Messages[0])
+		}
+	}
+	return messages
+}
+
 // Asking reports whether any message is being asked about, or has yet to be.
 func (r *Returned) Asking() bool { return len(r.all) > len(r.unheld) }
 

@@ -18,10 +18,14 @@ import (
 // Until then the rounds repeat. An answer from a member that is recovering counts for none of these,
 // since the holder of what that has lost may be unknown to both: but see stayed and excused.
 // The first two make this member a witness too. The third does not, or one unlucky member would pass its guess on to all.
+// Nor does it end the dialling of a server, which goes on for serverDial if the app has the time.
 
 // witnessAfter is how long a member must stay in touch to become a witness by itself, as the first to start must. By then
 // each running member that knows of it has dialled it.
 const witnessAfter = 40 * time.Second
+
+// serverDial gives a server time to restart, and leaves a call of Sync under 20 s.
+const serverDial = 18 * time.Second
 
 // Doubt is why the neighbours' answers do not show that the member is up to date.
 type Doubt uint8
@@ -54,6 +58,10 @@ type proof struct {
 	serverLostAt mono.Time
 	// witnessAt is from when the member is a witness.
 	witnessAt mono.Time
+	// aloneAt is when a server that has stayed one lost its last link.
+	aloneAt mono.Time
+	// awaitsServer is true while only the time has ended the app's round, and a server is still being dialled.
+	awaitsServer bool
 }
 
 func noProof() proof {
@@ -84,7 +92,12 @@ func (r *rounds) Doubt() Doubt { return r.doubt }
 
 // SeeksWitness reports whether the members that are likely to be witnesses should be dialled. That is only for the
 // app's Sync, or all the members of a new channel would link to each other.
-func (r *rounds) SeeksWitness() bool { return r.demanded > r.vouched && !r.hasWitness() }
+func (r *rounds) SeeksWitness() bool {
+	return (r.demanded > r.vouched || r.awaitsServer) && !r.hasWitness()
+}
+
+// AwaitsServer reports whether a call of Sync that has ended should go on waiting for a witness, if it can.
+func (r *rounds) AwaitsServer() bool { return r.awaitsServer }
 
 // Reconsider repeats a round in doubt at once, since the member has learnt of who is there.
 func (r *rounds) Reconsider(now mono.Time) {
@@ -110,7 +123,14 @@ func (s *Syncer) lostLastLink(now mono.Time) {
 	s.LostTouch(now)
 	s.stayed, s.excused = before.stayed || before.witnessAt <= now, before.excused
 	if s.member.Public() && now.Sub(before.serverLostAt) > witnessAfter {
-		s.witnessAt = before.witnessAt
+		s.witnessAt, s.aloneAt = before.witnessAt, now
+	}
+}
+
+// noticeCut is called at a first link. A server that has lost its introducers with its last link, or since, was cut off itself.
+func (s *Syncer) noticeCut() {
+	if at := s.member.CutOffAt(); at != 0 && at >= s.linkedAt && s.aloneAt.Sub(at) <= witnessAfter {
+		s.witnessAt, s.stayed = mono.Never, false
 	}
 }
 
@@ -157,6 +177,10 @@ func (s *Syncer) weigh(now mono.Time) {
 	s.assured = s.assured || doubt == NoDoubt || doubt == NoWitness && now.Sub(s.linkedAt) >= longDial
 	if doubt == NoDoubt || s.assured && !awaited {
 		s.doubt, s.repeatAt = NoDoubt, mono.Never
+		s.awaitsServer = (awaited || s.awaitsServer) && !s.Witness(now) && now.Sub(s.soughtAt) < serverDial && s.member.MissesServer()
+		if s.awaitsServer {
+			s.repeatAt = min(now.Add(patience), s.soughtAt.Add(serverDial))
+		}
 		return
 	}
 	if s.doubt == NoDoubt {

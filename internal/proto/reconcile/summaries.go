@@ -36,6 +36,10 @@ type Member interface {
 	Everyone() bool
 	// Public reports whether any member can dial this one.
 	Public() bool
+	// MissesServer reports whether a public member, or one that the invite names, has no link.
+	MissesServer() bool
+	// CutOffAt returns when the member last lost all its introducers, or 0.
+	CutOffAt() mono.Time
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
 	// Noting reports whether a new neighbour's name is on its way to the disk. AnswerHeld is called when it has got there.
@@ -135,6 +139,7 @@ func (s *Syncer) Up(now mono.Time, p *mesh.Peer) {
 	}
 	s.send(now, p, frame.Summary{Flags: frame.SummaryAsks}, 0)
 	if len(s.member.Peers()) == 1 {
+		s.noticeCut()
 		s.linkedAt, s.dialledAll = now, false
 	}
 	s.Reconsider(now)

@@ -43,6 +43,8 @@ func (t *teller) Settled(id wire.ID) bool   { return t.Delivered(id) }
 func (t *teller) Unreached() bool           { return t.unreached }
 func (t *teller) Everyone() bool            { return !t.unreached && !t.crowd }
 func (t *teller) Public() bool              { return t.public }
+func (t *teller) MissesServer() bool        { return false }
+func (t *teller) CutOffAt() mono.Time       { return 0 }
 func (t *teller) ToAsk() []*mesh.Peer       { return t.peers }
 func (t *teller) Peers() []*mesh.Peer       { return t.peers }
 

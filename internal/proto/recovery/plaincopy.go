@@ -30,11 +30,11 @@ func (m *Machine) HoldsBackKey() (holds, first bool) {
 // HasHeldBackKey reports whether that wait has refused a send, and goes on.
 func (m *Machine) HasHeldBackKey() bool { return m.refusedKey && m.WaitsAsCopy() }
 
-// reviewFiles ends the wait after a comparison. None ends while a message is missing, and then all that is in reach must do.
+// reviewFiles ends the wait after a comparison.
 func (m *Machine) reviewFiles() {
 	switch {
 	case !m.hasNewFiles():
-	case m.member.Synced() || m.linked() && len(m.member.Missing()) > 0 && m.member.Exhausted():
+	case m.member.Synced() || m.hasAllInReach():
 		m.adoptFiles()
 	case m.linked():
 		m.member.ReviewIn(reviewEvery)

@@ -164,11 +164,17 @@ func (m *Machine) Review(now mono.Time) {
 }
 
 // askedEnough reports whether the neighbours have had their chance to bring back what the app has read. Answers from
-// before a loss of touch do not count.
+// before a loss of touch do not count. An absent member may hold what is missing.
 func (m *Machine) askedEnough(now mono.Time) bool {
 	r := m.stored.Recovery
 	unsure := !r.KnowsLast || r.Lost > 0 || (r.Cause == folder.CauseRestoredJoin || m.stored.Dropped) && m.linked()
-	return m.compared && m.member.Synced() || !unsure && now.Sub(m.beganAt) >= catchUpWait
+	return m.compared && m.member.Synced() || r.KnowsLast && m.hasAllInReach() && !m.member.MissesAny() ||
+		!unsure && now.Sub(m.beganAt) >= catchUpWait
+}
+
+// hasAllInReach stands in for a comparison while a message is missing, since none ends then.
+func (m *Machine) hasAllInReach() bool {
+	return m.linked() && len(m.member.Missing()) > 0 && m.member.Exhausted()
 }
 
 // hasKnownMessages reports whether a new message would follow all that the member knows it has sent or read.
