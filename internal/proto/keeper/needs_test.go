@@ -146,7 +146,7 @@ func TestAVanishedMemberCostsEverFewerLinks(t *testing.T) {
 				links[i/144]++
 			}
 		}
-		if t.Log(links); links[0] < 5 || links[0] > 20 || links[1] < 1 || links[1] > 3 {
+		if t.Log(links); links[0] < 20 || links[0] > 40 || links[1] < 4 || links[1] > 8 {
 			t.Errorf("of 144 wakes a day, %v link", links)
 		}
 	})

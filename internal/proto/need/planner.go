@@ -13,7 +13,7 @@ import (
 const (
 	// A try lasts shortestTry and tryTrips round trips, up to longestTry. That is time to find a member behind NAT, link, and fetch a little.
 	shortestTry, tryTrips, longestTry = 1500 * time.Millisecond, 8, 4 * time.Second
-	// After a try, a need rests for about half as long as it has been open, up to about longestRest. In its first minute it does not rest.
+	// After a try, a need rests for about an eighth of the time that it has been open, up to about longestRest. In its first minute it does not rest.
 	eager, longestRest = time.Minute, 24 * time.Hour
 	// attention is for how long after a wake a member with links begins tries.
 	attention = 20 * time.Second
@@ -130,8 +130,8 @@ func (p *Planner) count(r *rule, s *pursuit, final bool) {
 	if last, tried := p.last(r, s.subject); tried {
 		try.First = last.First
 	}
-	if age := min(wall-try.First, int64(2*longestRest/time.Second)); age >= int64(eager/time.Second) {
-		try.Next = wall + age/4 + p.config.Rand.Int64N(age/2)
+	if age := min(wall-try.First, int64(8*longestRest/time.Second)); age >= int64(eager/time.Second) {
+		try.Next = wall + age/16 + p.config.Rand.Int64N(age/8)
 	}
 	if s.countsAt = 0; final {
 		try.Next = math.MaxInt64

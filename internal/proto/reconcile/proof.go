@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/net/mesh"
 )
 
 // A round that has ended shows that the member has what its neighbours had. That is enough for its own work, but members
@@ -58,8 +59,6 @@ type proof struct {
 	serverLostAt mono.Time
 	// witnessAt is from when the member is a witness.
 	witnessAt mono.Time
-	// aloneAt is when a server that has stayed one lost its last link.
-	aloneAt mono.Time
 	// awaitsServer is true while only the time has ended the app's round, and a server is still being dialled.
 	awaitsServer bool
 }
@@ -123,15 +122,20 @@ func (s *Syncer) lostLastLink(now mono.Time) {
 	s.LostTouch(now)
 	s.stayed, s.excused = before.stayed || before.witnessAt <= now, before.excused
 	if s.member.Public() && now.Sub(before.serverLostAt) > witnessAfter {
-		s.witnessAt, s.aloneAt = before.witnessAt, now
+		s.witnessAt = before.witnessAt
 	}
 }
 
-// noticeCut is called at a first link. A server that has lost its introducers with its last link, or since, was cut off itself.
-func (s *Syncer) noticeCut() {
-	if at := s.member.CutOffAt(); at != 0 && at >= s.linkedAt && s.aloneAt.Sub(at) <= witnessAfter {
-		s.witnessAt, s.stayed = mono.Never, false
+// noticeCut is called at each new link. A server that has lost its introducers since the last, and has heard no neighbour
+// since then, was probably cut off itself. Its old links may not have timed out yet.
+func (s *Syncer) noticeCut(now mono.Time, newcomer *mesh.Peer) {
+	at := s.member.CutOffAt()
+	heard := func(p *mesh.Peer) bool { return p != newcomer && p.Heard > at }
+	if at > s.inTouchAt && s.member.Public() && !slices.ContainsFunc(s.member.Peers(), heard) {
+		s.witnessAt, s.stayed, s.linkedAt = mono.Never, false, now
+		s.Request(now)
 	}
+	s.inTouchAt = now
 }
 
 // repeat begins another round. If only the status waits for a witness, it does so only among a few members that are all

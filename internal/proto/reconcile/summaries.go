@@ -83,6 +83,9 @@ type heldQuestion struct {
 // everybody at a cost that does not grow with the number of links. The other links are told every slowPeriod.
 // A member that follows a stream watches nobody, since the next bundle's cite shows what it has lost.
 type Syncer struct {
+	// inTouchAt is when a link last came up, or a neighbour that has gone was last heard.
+	inTouchAt mono.Time
+
 	rounds
 	// Bytes counts the frames that it has queued.
 	Bytes uint64
@@ -134,12 +137,12 @@ func (s *Syncer) Deadline() mono.Time {
 func (s *Syncer) Up(now mono.Time, p *mesh.Peer) {
 	s.exchanges.Reset(p)
 	s.exchanges.At(p).upAt = now
+	s.noticeCut(now, p)
 	if s.watching < s.toWatch() {
 		s.exchanges.At(p).watching, s.watching = true, s.watching+1
 	}
 	s.send(now, p, frame.Summary{Flags: frame.SummaryAsks}, 0)
 	if len(s.member.Peers()) == 1 {
-		s.noticeCut()
 		s.linkedAt, s.dialledAll = now, false
 	}
 	s.Reconsider(now)
@@ -155,6 +158,7 @@ func (s *Syncer) Down(now mono.Time, p *mesh.Peer) {
 		s.serverLostAt = now
 	}
 	s.exchanges.Reset(p)
+	s.inTouchAt = max(s.inTouchAt, p.Heard)
 	s.lose(now, p)
 	s.Compared = slices.DeleteFunc(s.Compared, (*mesh.Peer).Gone)
 	s.Changed(now)
