@@ -20,9 +20,11 @@ func (n *Node) Sleep(now mono.Time) {
 }
 
 // Wake ends Sleep. A node that was not told to sleep may have been frozen all the same, so it tests its links.
+// It keeps what it knows of its line, which a node that is often frozen would never have the time to learn again.
 func (n *Node) Wake(now mono.Time) {
 	if !n.asleep {
-		n.NetworkChanged(now)
+		n.lostTouch(now)
+		n.tellMesh(now, n.mesh.NetworkChanged)
 	}
 	n.asleep = false
 	n.connect(now)

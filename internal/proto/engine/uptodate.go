@@ -10,11 +10,7 @@ import (
 type freshness struct {
 	told     bool
 	lookedAt mono.Time
-	// asked is the last round that a call of Sync waits for, and judged the last whose end redoSync has seen.
-	asked, judged reconcile.Ticket
-	// outdated is true if such a round has ended while the member was not up to date. Redone is the last that was run for that.
-	outdated bool
-	redone   reconcile.Ticket
+	calls    reconcile.Calls
 	pull     progress.Pull
 }
 
@@ -24,22 +20,6 @@ func (c *Channel) measurePull() {
 		*pull = progress.Pull{}
 	} else if pull.Measure(now, c.top(), c.visitor.Top()); !pull.Slow(now) {
 		c.planUpkeep(pull.DueAt().Sub(now))
-	}
-}
-
-// redoSync runs another round for calls of Sync that something has held up after theirs. It may have done so for long,
-// and the neighbours may be others by now.
-func (c *Channel) redoSync() {
-	f := &c.freshness
-	ended := f.judged < min(f.asked, c.syncer.Vouched())
-	f.judged = c.syncer.Vouched()
-	switch {
-	case !ended && !f.outdated:
-	case !c.assuredByNeighbours():
-		f.outdated = true
-	case f.outdated:
-		f.redone = c.syncer.Demand(c.now())
-		f.asked, f.outdated = f.redone, false
 	}
 }
 
@@ -69,8 +49,8 @@ func (c *Channel) catchingUp() bool {
 // tellFreshness tells the app when upToDate has changed. While anything is parked, that takes a pass over all of it.
 func (c *Channel) tellFreshness() {
 	f := &c.freshness
-	if c.measurePull(); !f.outdated {
-		c.redoSync()
+	if c.measurePull(); !f.calls.Outdated() {
+		f.calls.Redo(c.now(), c.syncer, c.assuredByNeighbours)
 	}
 	if wait := f.lookedAt.Add(statusEvery).Sub(c.now()); wait > 0 && c.graph.Copies() > 0 {
 		if !f.told {
@@ -79,7 +59,7 @@ func (c *Channel) tellFreshness() {
 		return
 	}
 	f.lookedAt = c.now()
-	c.redoSync()
+	f.calls.Redo(c.now(), c.syncer, c.assuredByNeighbours)
 	if upToDate := c.upToDate(); upToDate != f.told {
 		f.told = upToDate
 		c.emit(Event{Kind: StatusChanged})

@@ -40,6 +40,17 @@ const (
 	OnlyRecovering
 )
 
+// Why explains a doubt to the app. It is empty for none.
+func (d Doubt) Why() string {
+	switch d {
+	case NoWitness:
+		return "the neighbours have only just come online themselves, and other members are being dialled"
+	case OnlyRecovering:
+		return "the only neighbours that have answered are recovering, and may have lost messages"
+	}
+	return ""
+}
+
 // proof is what the rounds have shown since the member last lost touch.
 type proof struct {
 	// assured is true once a round has shown that the member is up to date, and doubt is why the last has not.
