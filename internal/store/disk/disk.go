@@ -39,7 +39,8 @@ type FS interface {
 	SyncVolume(dir string) error
 	// SyncAll runs syncs at the same time, so in no order. It may run on any goroutine.
 	SyncAll(syncs []Syncer) error
-	// Scrub durably erases the copies that a [Journal] has of what was written to the files in a folder. It may run on any goroutine.
+	// Scrub durably erases the copies that a [Journal] has of what was written to the files in a folder, and of the notes
+	// that have been removed. It may run on any goroutine.
 	Scrub(dir string) error
 	// ReadOnly returns why the folder takes no writes at all, or nil. It writes nothing.
 	ReadOnly() error

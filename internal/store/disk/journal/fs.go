@@ -67,14 +67,14 @@ func (j *Journal) Rename(from, to string) error {
 	return j.FS.Rename(from, to)
 }
 
-// Remove implements disk.FS. It needs no room, so it releases nothing: until then, a replay may bring back a note or a
+// Remove implements disk.FS. It needs no room, so it releases nothing: until the next Scrub, a replay may bring back a note or a
 // file that the journal has made.
 func (j *Journal) Remove(name string) error {
 	err := j.FS.Remove(name)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if f := j.files[name]; f != nil && (err == nil || errors.Is(err, fs.ErrNotExist)) {
-		if f.note, f.unwritten = nil, nil; isNote(f) || f.created {
+		if f.note, f.unwritten, f.removed = nil, nil, true; isNote(f) || f.created {
 			f.owedFrom = 0
 		}
 	}

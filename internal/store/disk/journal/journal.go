@@ -50,6 +50,7 @@ type Journal struct {
 	// flags are those of the generation's last entry.
 	flags flags
 	pacing
+	mishaps
 	making making
 	buffer []byte
 
@@ -175,7 +176,8 @@ func (j *Journal) nextFlags() flags {
 // write adds an entry that has room, and syncs it. After a failure the journal is spoiled.
 func (j *Journal) write(items []item) error {
 	z, flags := j.current(), j.nextFlags()
-	parts := encodeEntry(head{j.salt, j.generation, flags}, z.end, items)
+	at := z.end
+	parts := encodeEntry(head{j.salt, j.generation, flags}, at, items)
 	err := z.append(parts, items, &j.buffer)
 	if err == nil {
 		err = z.file.Sync()
@@ -186,7 +188,7 @@ func (j *Journal) write(items []item) error {
 		for _, it := range items {
 			j.hold(it) // a replay may yet find the entry
 		}
-		j.state, j.rest = spoiled, restAfterFailure
+		j.state, j.rest, j.failedIn, j.failedAt = spoiled, restAfterFailure, j.generation, at
 		return err
 	}
 	for _, it := range items {

@@ -182,9 +182,13 @@ func (f *found) last() head {
 
 var zoneBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+func halfOf(file disk.File) int64 {
+	return powerOfTwoFrom(min(max(file.Size(), 2*minZone), 2*maxZone)) / 2
+}
+
 // readZone fails if neither half will give some page.
 func readZone(file disk.File) (f found, err error) {
-	half := powerOfTwoFrom(min(max(file.Size(), 2*minZone), 2*maxZone)) / 2
+	half := halfOf(file)
 	room := zoneBuffers.Get().(*[]byte)
 	defer zoneBuffers.Put(room)
 	*room = append((*room)[:0], make([]byte, 2*half)...)

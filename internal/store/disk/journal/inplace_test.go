@@ -1,0 +1,69 @@
+package journal
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// discard deletes the first book, as a node does a channel.
+func (o *owner) discard() *book {
+	b := o.books[0]
+	check(errors.Join(remove(o, b.log()), remove(o, b.note()), o.SyncDir(b.dir), o.SyncDir("notes")))
+	o.books = o.books[1:]
+	return b
+}
+
+func TestNoReplayBringsBackANoteThatWasRemovedBeforeAScrub(t *testing.T) {
+	o := newOwner(2)
+	check(o.commit(100, o.books...))
+	b := o.discard()
+	check(o.Scrub(b.dir))
+	if o.disk.PowerLoss(nil); contentOf(must(Open(o.disk)), b.note()) != nil {
+		t.Error("the note is back")
+	}
+	check(o.restart(o.disk, false))
+}
+
+// The power fails at each step, and each time some of the unsynced sectors are written.
+func TestScrubNeedsNoRoomAndLosesNothingElse(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		rng, o := rand.New(rand.NewPCG(seed, 0)), newOwner(4)
+		for range rng.IntN(60) {
+			check(o.commit(rng.IntN(1+rng.IntN(3000)), o.books[rng.IntN(2):2]...))
+		}
+		check(o.commit(100, o.books...))
+		var states []*memdisk.Disk
+		o.disk.SetHook(func(op memdisk.Op, _ string) error { // what has its room can be written over
+			if states = append(states, o.disk.Clone()); op == memdisk.OpCreate {
+				return disk.ErrFull
+			}
+			return nil
+		})
+		o.Journal = must(Open(o.disk))
+		if err := o.Start([8]byte{1}, false); err != nil && !errors.Is(err, disk.ErrFull) {
+			t.Fatal(err)
+		}
+		b := o.discard()
+		states = nil
+		if err := o.Scrub(b.dir); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		o.disk.SetHook(nil)
+		o.disk.PowerLoss(nil)
+		if bytes.Contains(append(contentOf(o.disk, zoneNames[0]), contentOf(o.disk, zoneNames[1])...), []byte("<book0")) || contentOf(must(Open(o.disk)), b.note()) != nil {
+			t.Fatalf("seed %d: the text or the note is left", seed)
+		}
+		for i, d := range append(states, o.disk) {
+			d.PowerLoss(rng)
+			if err := o.restart(d, false); err != nil {
+				t.Fatalf("seed %d, step %d: %v", seed, i, err)
+			}
+		}
+	}
+}
