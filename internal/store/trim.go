@@ -123,9 +123,12 @@ func (job *trimJob) write(s *Store) error {
 	if job.done == 0 {
 		return nil
 	}
-	slices.SortFunc(ids, func(a, b logfile.Listed) int { return a.ID.Compare(b.ID) })
+	var sorted []logfile.Listed
+	if len(job.sideFiles) > 0 {
+		sorted = slices.SortedFunc(slices.Values(ids), func(a, b logfile.Listed) int { return a.ID.Compare(b.ID) })
+	}
 	for i := range job.sideFiles {
-		if err := s.erase(&job.sideFiles[i], ids); err != nil {
+		if err := s.erase(&job.sideFiles[i], sorted); err != nil {
 			return err
 		}
 	}

@@ -111,26 +111,28 @@ func (l ledger) Tries(pages *paged.Reader, post *wire.PostID) iter.Seq[wire.ID] 
 
 func rankInPostRow(row []byte) int { return int(binary.BigEndian.Uint32(row[wire.HashSize:])) }
 
-// AddLedger writes ids as ledgers numbered from number on, and takes them in place of those that no longer fit
+// AddLedger writes ids, which are in the order of the log, as ledgers numbered from number on, and takes them in place of those that no longer fit
 // the bound. It may run on any goroutine, on a copy.
 func (p *Past) AddLedger(d framed.Dir, number uint64, ids []logfile.Listed, room LedgerRoom) error {
 	ledgers := p.Ledgers
 	if n := len(ledgers) - 1; n >= 0 && ledgers[n].bytes() < min(room.Bound/TrimSteps, MaxRewrite) {
 		if older, err := ledgers[n].read(d); err == nil {
-			ids, ledgers = append(ids, older...), ledgers[:n]
+			ids, ledgers = append(older, ids...), ledgers[:n]
 		}
 	}
 	capacity := int(room.forIDs(ledgerOf(number, ids)) / paged.PageSize * (paged.PageRoom / paged.IDSize))
-	ids, horizon := Highest(ids, capacity)
-	p.Horizon = max(p.Horizon, horizon)
+	for ; len(ids) > capacity; ids = ids[1:] { // a low branch that came late may still be cited
+		p.Horizon = max(p.Horizon, ids[0].ID.Height+1)
+	}
 	// A ledger is forgotten whole, so a large trim writes several.
 	for parts := max(1, len(ids)/(capacity/TrimSteps)); len(ids) > 0; parts, number = parts-1, number+1 {
-		part := ids[:len(ids)/parts]
+		count := len(ids) / parts
+		part, _ := Highest(ids[:count], count)
 		l := ledgerOf(number, part)
 		if err := l.write(d, part); err != nil {
 			return err
 		}
-		ledgers, ids = append(ledgers, l), ids[len(part):]
+		ledgers, ids = append(ledgers, l), ids[count:]
 	}
 	for p.Ledgers = ledgers; room.exceededBy(p); p.Ledgers = p.Ledgers[1:] {
 		p.Horizon = max(p.Horizon, p.Ledgers[0].High+1)
