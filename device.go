@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"path/filepath"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/store/disk"
@@ -18,7 +19,7 @@ var ErrNoNode = folder.ErrNoNode
 //
 // The new device keeps the author's key, the channels, the log, the unconfirmed messages and the idempotency keys that
 // were used before the copy. Later keys are its own. It fails with [ErrLocked] if a node has the folder open, and
-// with [ErrNoNode] if it is no node's. After a crash or another error, call it again.
+// with [ErrNoNode] if it is no node's. Root cannot call it on another user's folder. After a crash or another error, call it again.
 func NewDevice(dir string) error {
 	if err := newDevice(dir); err != nil {
 		return fmt.Errorf("make %q a new device: %w", dir, err)
@@ -31,6 +32,9 @@ func newDevice(dir string) error {
 		return errors.New("no folder given")
 	}
 	if err := folder.CheckKey(disk.Peek(dir)); err != nil { // first, since taking the lock creates files
+		return err
+	}
+	if err := disk.CheckOwner(filepath.Join(dir, "key")); err != nil {
 		return err
 	}
 	locked, err := disk.OS(dir)

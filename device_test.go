@@ -55,3 +55,44 @@ func TestCopyHasKeysOfItsOwnOnlyAsANewDevice(t *testing.T) {
 		}
 	}
 }
+
+func TestRootCannotMakeAnotherUsersFolderANewDevice(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	ann := Found(t)
+	ann.Stop()
+	ann.EachFile(func(path string, _ []byte) { Check(os.Chown(path, 65534, 65534)) })
+	wantError(t, skein.NewDevice(ann.Dir), os.ErrPermission)
+}
+
+func TestANewDeviceKnowsTheKeysThatItsFolderHadRegained(t *testing.T) {
+	t.Parallel()
+	ctx, ann := Context(t), Found(t)
+	bob := Join(t, ann.Invite())
+	Check(bob.Sync(ctx))
+	ann.Stop()
+	rollBack := Snapshot(t, ann.Dir)
+	ann.Restart()
+	first := Must(ann.Submit(ctx, "regained", []byte("ok")))
+	bob.Hear(1)
+	ann.Stop()
+	rollBack()
+	ann.Restart()
+	ann.Hear(1)
+	ann.Stop()
+	tablet := ann.Twin()
+	Check(skein.NewDevice(tablet.Dir))
+	ann.Restart()
+	tablet.Restart()
+	later := Must(ann.Submit(ctx, "later", []byte("ok")))
+	tablet.Hear(2)
+	tablet.Restart()
+	if Must(tablet.Submit(ctx, "regained", []byte("ok"))).Post != first.Post {
+		t.Error("the retry has made a second post")
+	}
+	if Must(tablet.Submit(ctx, "later", []byte("ok"))).Post == later.Post {
+		t.Error("a key that the original has used since has swallowed a message")
+	}
+}

@@ -14,12 +14,13 @@ import (
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/store/disk"
 )
 
 // Clients find a node through these files in its folder.
 const (
-	tokenFile = "token"
+	tokenFile = folder.TokenFile
 	urlFile   = "url"
 )
 

@@ -17,6 +17,9 @@ import (
 // ErrNoNode means that a folder has no key: no node has run on it, or it is a backup that was cut short.
 var ErrNoNode = errors.New("the folder is no node's")
 
+// TokenFile holds the secret by which a node's program and its clients know each other.
+const TokenFile = "token"
+
 // CheckKey fails with ErrNoNode unless the folder has a node's key. It writes nothing.
 func CheckKey(fsys disk.FS) error {
 	_, err := smallfile.Peek(fsys, keyFile)
@@ -33,6 +36,12 @@ func NewDevice(fsys disk.FS, random *rand.Rand) error {
 		return err
 	}
 	if err := RenewKey(fsys); err != nil {
+		return err
+	}
+	if err := fsys.Remove(TokenFile); err != nil && !errors.Is(err, fs.ErrNotExist) { // or the copy could pass for its original
+		return err
+	}
+	if err := fsys.SyncDir("."); err != nil {
 		return err
 	}
 	l := line{Secret: max(1, random.Uint64()), TagsOnly: true, Forked: true}
@@ -68,8 +77,16 @@ func (s *Settings) follow(l line) bool {
 	if s.Roll.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the roll
 		s.Roll.Self = frame.Name{}
 	}
-	s.EarlierScopes = slices.Concat([]Scope{s.Scope()}, s.EarlierScopes[:min(len(s.EarlierScopes), maxEarlierScopes-1)])
+	if !s.Unopened {
+		s.EarlierScopes = slices.Concat([]Scope{s.Scope()}, s.EarlierScopes[:min(len(s.EarlierScopes), maxEarlierScopes-1)])
+		s.Unopened = true
+	}
 	s.Kinship, s.Unstamped, s.Restored, s.Continuity = kinship, nil, false, Continuity{}
 	s.BecomeCopy()
 	return true
+}
+
+// noteFork takes the log as the new device first finds it.
+func (s *Settings) noteFork(log *store.Store) {
+	s.Forks, s.Unopened = slices.Concat([]Fork{{log.End().Index, log.Top()}}, s.Forks[:min(len(s.Forks), maxEarlierScopes-1)]), false
 }

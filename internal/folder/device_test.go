@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -132,4 +133,33 @@ func TestFoldersThatShareOnlyTheirKeyAreTwoDevices(t *testing.T) {
 func startLine(d *memdisk.Disk, seed byte) (DeviceName, error) {
 	device, err := RenewLine(d, nil, *rand.NewChaCha8([32]byte{seed}), time.Time{})
 	return device.Name, errors.Join(err, device.Save(d))
+}
+
+func TestRepeatsOfNewDeviceAreOneCopy(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	d, was := folderToCopy(t, random)
+	for range maxEarlierScopes {
+		for range maxEarlierScopes + 1 {
+			must(t, NewDevice(d, random))
+		}
+		countNew(t, d, was, random)
+	}
+	if s, _ := LoadSettings(d, testSecrets[0].Channel()); len(s.EarlierScopes) != maxEarlierScopes {
+		t.Errorf("it has the keys of %d earlier devices", len(s.EarlierScopes))
+	}
+}
+
+func TestATokenOutlastsAPowerCutButNotANewDevice(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	d, _ := folderToCopy(t, random)
+	must(t, errors.Join(disk.WriteInPlace(d, "token", []byte("just copied"), false), Settle(d)))
+	d.PowerLoss(nil)
+	if file, err := d.Open("token"); err != nil || file.Size() == 0 {
+		t.Errorf("the token is lost: %v", err)
+	}
+	must(t, NewDevice(d, random))
+	d.PowerLoss(nil)
+	if _, err := d.Open("token"); err == nil {
+		t.Error("the new device can pass for its original")
+	}
 }

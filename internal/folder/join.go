@@ -40,7 +40,7 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
 	}
 	l, _ := readLine(fsys, smallfile.Peek) // NewDevice has told each channel too, unless it failed
-	forked := settings.follow(l)
+	forked := settings.follow(l) || settings.Unopened
 	log, err := OpenStore(fsys, &settings, options)
 	outdated := forked || settings.Format < settingsFormat || settings.Author != options.Author.String()
 	if err == nil && settings.Format < settingsFormat {
@@ -50,6 +50,9 @@ func open(fsys disk.FS, settings Settings, options store.Options) (Files, error)
 	}
 	if err != nil {
 		return Files{Settings: settings}, fmt.Errorf("channel %s: %w", id, err)
+	}
+	if forked {
+		settings.noteFork(log)
 	}
 	if outdated {
 		settings.Author = options.Author.String()

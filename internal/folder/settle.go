@@ -19,7 +19,7 @@ func Settle(fsys disk.FS) error {
 	if len(logs) >= manyChannels && errors.Join(fsys.SyncVolume("."), fsys.SyncVolume(logsDir)) == nil {
 		return nil
 	}
-	errs, dirs, files := []error{err}, []string{channelsDir}, append(slices.Clone(nodeFiles), lineFile)
+	errs, dirs, files := []error{err}, []string{channelsDir}, append(slices.Clone(nodeFiles), lineFile, TokenFile)
 	for _, name := range logs {
 		if _, ok := channelOf(name); ok {
 			dirs = append(dirs, path.Join(logsDir, name))

@@ -80,6 +80,9 @@ func (k *Keys) Recall(key string, payload []byte) (id wire.ID, post wire.PostID,
 		return id, post, false, nil
 	}
 	sent, found, err := k.findKey(k.keyForms(key), payload)
+	for i := 0; !found && err == nil && i < min(len(k.Settings.Forks), len(k.Settings.EarlierScopes)); i++ {
+		sent, found, err = k.findRegained(k.tagIn(k.Settings.EarlierScopes[i], key), k.Settings.Forks[i], payload)
+	}
 	if !found {
 		if err == nil {
 			err = k.checkDoubts(key, payload)
@@ -90,6 +93,22 @@ func (k *Keys) Recall(key string, payload []byte) (id wire.ID, post wire.PostID,
 		post = wire.PostOf(wire.KeyOf(k.Author), sent.Tag, payload)
 	}
 	return sent.ID, post, true, nil
+}
+
+// findRegained looks for a message that an earlier device had forgotten, and got back before the fork. What that device has
+// written since is not this one's, whatever its key.
+func (k *Keys) findRegained(tag wire.Tag, fork folder.Fork, payload []byte) (store.Keyed, bool, error) {
+	sent, found, err := k.findKey(store.KeyForms{Tag: tag}, payload)
+	if errors.Is(err, store.ErrKeyReused) || found && sent.ID.Height > fork.Top {
+		return sent, false, nil
+	} else if !found {
+		return sent, false, err
+	}
+	entry, err := k.Store.Entry(sent.ID)
+	if errors.Is(err, store.ErrNotInLog) { // it is trimmed
+		return sent, true, nil
+	}
+	return sent, err == nil && entry.Position.Index <= fork.Index, err
 }
 
 // findKey looks in the store, and then among the keys from before the channel was left.

@@ -56,3 +56,6 @@ func createOrEmpty(path string) (*os.File, error) {
 }
 
 func makePrivateFolder(path string) error { return makePrivate(path, windows.CreateDirectory) }
+
+// CheckOwner is for systems that have a root.
+func CheckOwner(string) error { return nil }
