@@ -70,7 +70,7 @@ func TestAnswerToAMessageTrimmedLongAgoIsTaken(t *testing.T) {
 	ann.Stop()
 	bob.Restart()
 	_, err := bob.Send(Context(t), "", []byte("answer"), question)
-	wantError(t, err, skein.ErrUnknownAnswer)
+	wantError(t, err, skein.ErrBusy)
 	ann.Restart()
 	Check(bob.Sync(Context(t)))
 	Must(bob.Send(Context(t), "", []byte("answer"), question))
