@@ -74,6 +74,9 @@ func (c *Channel) checkAnswers(ids []wire.ID) (err error) {
 		if !c.mayHaveHadLongAgo(id) {
 			return c.unknownAnswer(id)
 		}
+		if c.synced == 0 { // a restored folder may lack a message that low
+			return c.unsyncedAnswer(id)
+		}
 		if inquiries++; inquiries > history.MaxInquiries {
 			return fmt.Errorf("%w: it answers over %d that are that old", ErrForgottenAnswer, history.MaxInquiries)
 		}
@@ -89,10 +92,20 @@ func (c *Channel) checkAnswers(ids []wire.ID) (err error) {
 	return err
 }
 
-// mayHaveHadLongAgo reports whether id is older than the record of trimmed IDs, and not known to be lacking. A restored
-// folder may lack a message that low, so the member must have compared with its neighbours since it started.
+// mayHaveHadLongAgo reports whether id is older than the record of trimmed IDs, and not known to be lacking.
 func (c *Channel) mayHaveHadLongAgo(id wire.ID) bool {
-	return c.synced > 0 && c.store.MayHaveTrimmed(id) && !c.graph.Holds(id) && !c.graph.Awaits(id)
+	return c.store.MayHaveTrimmed(id) && !c.graph.Holds(id) && !c.graph.Awaits(id)
+}
+
+// unsyncedAnswer returns the error for an answer to such a message, until the member has compared with its neighbours.
+func (c *Channel) unsyncedAnswer(id wire.ID) error {
+	switch {
+	case !c.Awake():
+		return fmt.Errorf("%w: only neighbours can tell whether it has had %v: wake and sync first", ErrBusy, id)
+	case len(c.peers()) == 0 && len(c.roll.Absent()) == 0 && !c.roll.IsCrowd():
+		return fmt.Errorf("%w: %v", ErrForgottenAnswer, id)
+	}
+	return ErrAsking
 }
 
 // unknownAnswer returns the error for an answer to a message that was not found, which a failing disk or a
