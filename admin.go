@@ -6,12 +6,11 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"net/netip"
-	"sync"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
@@ -147,43 +146,32 @@ func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...Lower
 	l := loweringOf(options)
 	change := moderate.RoleChange{
 		Key: wire.Key(key), Role: record.Role(role), Keep: convert(l.keep, wirePost), Drop: convert(l.drop, wirePost),
-		Erase: l.erase, Partial: l.partial, Lowers: a.channel.unfinished.has(key, role),
+		Erase: l.erase, Partial: l.partial,
 	}
-	err := a.run(ctx, change.Run)
-	a.channel.unfinished.set(key, role, change.Lowers && err != nil && !errors.Is(err, ErrForbidden))
+	err := a.run(ctx, func(n moderate.Node) error {
+		if err := change.Begin(n); err != nil {
+			return err
+		}
+		a.channel.noteLowering(&change, func(unfinished bool) bool {
+			change.Lowers = change.Lowers || unfinished
+			return change.Lowers && role > None
+		})
+		return change.Run(n)
+	})
+	if err == nil || errors.Is(err, ErrForbidden) {
+		a.channel.noteLowering(&change, func(bool) bool { return false })
+	}
 	return err
 }
 
-// repeatWithin is how long after a lowering has failed the same call is taken for its repeat.
-const repeatWithin = time.Minute
-
-// unfinished holds those lowerings. The repeat of a mute must not lift a ban that has arrived since the first try.
-type unfinished struct {
-	mutex sync.Mutex
-	calls map[Key]failedLowering
-}
-
-type failedLowering struct {
-	role Role
-	at   time.Time
-}
-
-func (u *unfinished) has(key Key, role Role) bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	maps.DeleteFunc(u.calls, func(_ Key, call failedLowering) bool { return time.Since(call.at) > repeatWithin })
-	call, found := u.calls[key]
-	return found && call.role == role
-}
-
-func (u *unfinished) set(key Key, role Role, failed bool) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	if u.calls == nil {
-		u.calls = map[Key]failedLowering{}
-	}
-	if delete(u.calls, key); failed {
-		u.calls[key] = failedLowering{role, time.Now()}
+// noteLowering is [folder.Lowering.Note].
+func (c *Channel) noteLowering(change *moderate.RoleChange, unfinished func(was bool) bool) {
+	c.node.lowering.Lock()
+	defer c.node.lowering.Unlock()
+	select {
+	case <-c.node.done:
+	default:
+		folder.Lowering{Channel: wire.ChannelID(c.id), Key: change.Key, Role: change.Role}.Note(c.node.disk, time.Now(), unfinished)
 	}
 }
 

@@ -104,6 +104,7 @@ func TestTheRepeatOfAMuteLiftsNoBan(t *testing.T) {
 	Check(mod.Pause())
 	wantRefusal(t, "the first try", mod.AsOwner(OwnerKey).SetRole(ctx, sam.Node.Key(), skein.Reader), skein.ErrPartial)
 	Check(bob.AsOwner(OwnerKey).SetRole(ctx, sam.Node.Key(), skein.None, skein.Keep()))
+	mod.Restart()
 	Check(mod.Resume())
 	Eventually(t, "the ban", func() bool { return !isMember() })
 	for _, lifts := range []bool{false, true} { // the second call is a new one
@@ -231,4 +232,21 @@ func TestAModeratorThatHasJustBeenCutOffLowersNobody(t *testing.T) {
 	Check(mod.Sync(Context(t)))
 	conn.to.Store(&[]netip.AddrPort{})
 	wantRefusal(t, "the mute", mod.Admin().SetRole(aSecond(t), bob.Node.Key(), skein.Reader), skein.ErrPartial)
+}
+
+func TestAPurgeErasesWhatArrivedJustBeforeARestart(t *testing.T) {
+	t.Parallel()
+	mod, bob, sam := club(t)
+	Check(mod.Pause())
+	sam.Say("unseen")
+	bob.Hear(1)
+	Check(mod.Admin().SetRole(Context(t), sam.Node.Key(), skein.None, skein.RedactAll(), skein.Keep()))
+	Check(mod.Resume())
+	for ctx := Context(t); mod.End().Index == 0 && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	mod.Restart()
+	if Check(mod.Sync(Context(t))); !slices.Equal(shownBy(mod), []string{"(erased)"}) {
+		t.Errorf("after its Sync the moderator has %q", shownBy(mod))
+	}
 }

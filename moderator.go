@@ -137,16 +137,17 @@ const (
 func (c *Channel) doubt(basis Basis, joins bool) string {
 	why := notUpToDate
 	_ = c.with(func(now mono.Time) error { // a channel that has ended is not up to date
+		witness, lacksUnkept := c.inner.Proof(now)
 		hasJoins, _ := c.inner.RecordsStatus()
 		switch status := c.inner.StatusAt(now); {
 		case status.Recovering != "":
 			why = "it is recovering"
 		case joins && basis == ByKeepers && !c.inner.LinkKeeper(now), joins && !hasJoins: // a visit brings only the joins of authors
 			why = "it has yet to hear who has joined"
-		case c.inner.LacksUnkept():
+		case lacksUnkept:
 			why = "it lacks a message that the keepers have no room for"
 		case !status.Synced:
-		case basis != ByKeepers && !c.inner.IsWitness(now):
+		case basis != ByKeepers && !witness:
 			why = noWitness
 		default:
 			why = ""
@@ -156,7 +157,7 @@ func (c *Channel) doubt(basis Basis, joins bool) string {
 	return why
 }
 
-func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header, whole bool, err error) {
+func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header, err error) {
 	c := m.channel
 	r := reader{channel: c, position: c.Start(), skipsChanges: true, entries: make([]store.Entry, maxBatch)}
 	for m.ctx.Err() == nil {
@@ -165,8 +166,8 @@ func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header,
 			r.position = c.Start()
 			continue
 		}
-		if len(entries) == 0 { // only now, since trimming or damage may have overtaken the scan
-			return found, query(c, hasWholeHistory), err
+		if len(entries) == 0 {
+			return found, err
 		}
 		r.position = Position(entries[len(entries)-1].Position)
 		for _, e := range entries {
@@ -175,8 +176,10 @@ func (m *moderator) Scan(match func(policy.Header) bool) (found []policy.Header,
 			}
 		}
 	}
-	return nil, false, m.ctx.Err()
+	return nil, m.ctx.Err()
 }
+
+func (m *moderator) Whole() bool { return query(m.channel, hasWholeHistory) }
 
 func hasWholeHistory(inner *engine.Channel) bool {
 	s := inner.Status()

@@ -5,7 +5,7 @@
 A Lower voids whatever it does not list. At bd7c819 a ban, a purge, a revocation and a redaction each had their own idea of being up to date, and none looked at its result.
 Models acting as testers found five ways to void innocent posts, and about ten to get 204 with no effect. Members of that build must agree with new ones on every verdict, so the rules that judge records could not change.
 
-Package `moderate` now has the steps of all four, over an interface of seven methods. A real node and the drawn histories both implement it.
+Package `moderate` now has the steps of all four, over an interface of eight methods. A real node and the drawn histories both implement it.
 
 ## What counts as up to date
 

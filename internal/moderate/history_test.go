@@ -173,8 +173,7 @@ func (h *history) setRole(c *caller) {
 		named = never
 	}
 	if !r.Partial {
-		hidden := func(m policy.Header) bool { return r.Erase && m.Author == key && !slices.Contains(c.log, m) }
-		h.checkHarm(r, o, []wire.Key{key}, func(m policy.Header) bool { return named(m) || hidden(m) }, func(m policy.Header) bool { return r.Erase && named(m) })
+		h.checkHarm(r, o, []wire.Key{key}, named, func(m policy.Header) bool { return r.Erase && named(m) })
 	}
 	if r.Role < seen && is > was {
 		h.t.Fatalf("%+v began as a lowering, and has raised the key from %d to %d", r, was, is)

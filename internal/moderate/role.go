@@ -33,13 +33,17 @@ type RoleChange struct {
 	Lowers bool
 }
 
-// Run carries it out.
-func (c *RoleChange) Run(n Node) error {
-	err := try(n, func(g policy.Signer) ([]record.Draft, error) {
+// Begin sets Lowers, and fails if the signer may not make the call.
+func (c *RoleChange) Begin(n Node) error {
+	return try(n, func(g policy.Signer) ([]record.Draft, error) {
 		c.Lowers = c.Lowers || c.Role < c.present(g) || c.Role == record.None || c.Role == record.Reader && !g.State().Bars(c.Key)
 		return c.set(g, nil)
 	})
-	if err != nil {
+}
+
+// Run carries it out.
+func (c *RoleChange) Run(n Node) error {
+	if err := c.Begin(n); err != nil {
 		return err
 	}
 	if c.Erase && c.Lowers && c.Role < record.Writer {
@@ -176,7 +180,8 @@ func (c *RoleChange) check(n Node, s *survey) error {
 func (c *RoleChange) purge(n Node) error {
 	var s survey
 	self := n.Key()
-	asksFirst := c.Key == self || n.AsksOnly(c.Key) // since nobody would answer after the ban
+	// It catches up first if nobody would answer after the ban, or if it lacks posts that it might have to revive.
+	asksFirst := c.Key == self || n.AsksOnly(c.Key) || !c.Partial && !n.Whole()
 	err := n.Look(func(g policy.Signer) error {
 		asksFirst = asksFirst || c.alone(g, self)
 		return nil

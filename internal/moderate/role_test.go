@@ -93,12 +93,15 @@ func TestABanFromANodeThatIsBehindIsNotTheOneThatWasLifted(t *testing.T) {
 }
 
 func TestAPurgeThatMeetsAModeratorLeavesItsPostsStanding(t *testing.T) {
-	w, ann, bob, sam := club()
-	post := w.write(sam)
-	run(t, w.caller(bob, owner), moderate.RoleChange{Key: sam.key, Role: record.Moderator}, nil)
-	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Erase: true}, policy.ErrForbidden)
-	if !w.confirmed.Stands(post) || w.confirmed.Redacted(post) || w.confirmed.role(sam.key) != record.Moderator {
-		t.Error("a purge that was refused has had an effect")
+	for skips := range 2 {
+		w, ann, bob, sam := club()
+		post := w.write(sam)
+		ann.skips = skips
+		run(t, w.caller(bob, owner), moderate.RoleChange{Key: sam.key, Role: record.Moderator}, nil)
+		run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Erase: true}, policy.ErrForbidden)
+		if !w.confirmed.Stands(post) || w.confirmed.Redacted(post) || w.confirmed.role(sam.key) != record.Moderator {
+			t.Errorf("a purge that was refused has had an effect, on a node that lacks %d posts", skips)
+		}
 	}
 }
 

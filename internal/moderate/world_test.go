@@ -214,7 +214,9 @@ func (c *caller) CatchUp(bool) error {
 	return nil
 }
 
-func (c *caller) Scan(match func(policy.Header) bool) ([]policy.Header, bool, error) {
+func (c *caller) Scan(match func(policy.Header) bool) ([]policy.Header, error) {
 	defer c.meanwhile()
-	return slices.DeleteFunc(slices.Clone(c.log), func(h policy.Header) bool { return !match(h) }), c.skips == 0, nil
+	return slices.DeleteFunc(slices.Clone(c.log), func(h policy.Header) bool { return !match(h) }), nil
 }
+
+func (c *caller) Whole() bool { return c.skips == 0 }

@@ -1,9 +1,8 @@
-# A new device posts a retry twice, if its folder had regained the key
+# A new device posted a retry twice, if its folder had regained the key
 
-**Open.**
-
-- **Found by** a model acting as tester, in the last check, and then in 3 of 3 runs of `new_device_forgets_regained_key` (real).
-- **How it shows.** A folder forgets a key, and gets its message back from others. A copy of it becomes a new device. A retry there makes a second post.
-- **Cause,** by the code. A regained message is filed as a stray. Under an earlier device's tag, `KeyForms.Find` looks only at what the folder saved, and not at strays.
-- **Why the one-line fix is wrong.** All that the original writes after the copy is a stray too. If the new device looked at strays, and both sent "ok" under the key "1", the second would be dropped. That turns a rare duplicate into a loss.
-- **What it needs.** `NewDevice` must store where each log ended, so that only strays from before that count. That is a new field on disk, and was not built.
+- **Found by** a model acting as tester.
+- **How it showed.** A folder forgot a key, and got its message back from others. A copy of it became a new device, where a retry made a second post (real).
+- **Cause.** A regained message is filed as a stray, and strays did not count under an earlier device's tag. Counting them all would be wrong: what the original writes after the copy is a stray too, and would swallow the new device's message of the same key and text.
+- **Fix.** A new device stores where each log ended at its first start. A stray counts if it is no later and no higher than that. In a channel that the folder had left at the copy, none does.
+- **Tests.** `TestANewDeviceKnowsTheKeysThatItsFolderHadRegained`; case `new_device_forgets_regained_key`.
+- **Cost.** Two fields in the settings, and three more lookups for each earlier device in a keyed send.

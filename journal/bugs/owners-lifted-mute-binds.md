@@ -4,12 +4,12 @@
 - **How it shows.** The owner mutes Bob and unmutes him. A moderator later bans him, and gets 403 when it gives the role back (real). The owner can give it back.
 - **Cause.** Only the owner's Grant lifts the owner's Lower, and only a Grant that names the moderator's Lower lifts that. So Bob needs an owner's Grant that is newer than the ban.
 
-No record that a moderator can sign does that. These ways out were worked through, and none was built:
+No record that a moderator can sign does that. Nor can the owner's lift clear the way: an owner's Lower never becomes void, and an Invite has no list. These ways out were worked through, and none was built:
 
 | Way | Why not |
 | --- | --- |
 | A moderator's Grant names the owner's Grant, and lifts what that lifts | Members of bd7c819 would call Bob's new posts void, while others show them. |
 | The owner's mutes are signed with a moderator's rank | A moderator of bd7c819, or a modified one, could lift them. |
-| The owner signs spare Grants beforehand, which name bans that moderators may yet sign | It covers a fixed number of bans, by the moderators of that day. Each ban would need a record with no list, which voids all of Bob's posts wherever it arrives first. |
+| The owner signs spare Grants beforehand, which name bans that moderators may yet sign | It covers a fixed number of bans, by the moderators of that day. Each ban would need a record with no list, which voids all of Bob's posts wherever it arrives first. And Bob could publish a spare himself. |
 
 The first is right for a format that may split a channel. Until then a clear refusal is better than members that disagree.

@@ -1,23 +1,17 @@
 package engine
 
-import (
-	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/wire"
-)
+import "kestrel.example/skein/internal/base/mono"
 
-// IsWitness reports whether more than a timer has shown the member to be up to date, or it has long been in touch.
-func (c *Channel) IsWitness(now mono.Time) bool { return c.syncer.Witness(now) }
+// Proof reports whether more than a timer has shown the member to be up to date, and whether it lacks a message that its keepers could not take.
+func (c *Channel) Proof(now mono.Time) (witness, lacksUnkept bool) {
+	return c.syncer.Witness(now), c.visitor != nil && c.visitor.LacksUnkept()
+}
 
-// LacksUnkept reports whether the member lacks a message that its keepers have named and could not take.
-func (c *Channel) LacksUnkept() bool { return c.visitor != nil && c.visitor.LacksUnkept() }
-
-// LinkKeeper reports whether the member compares its joins with a keeper, which takes a link. If not, it dials them.
+// LinkKeeper dials the keepers that the member has no link to, and reports whether it compares its joins with one.
 func (c *Channel) LinkKeeper(now mono.Time) bool {
-	c.node.now = now
-	defer c.node.settle()
-	linked := c.owned.Papers().Compares(func(key wire.Key) bool { return c.owned.Principal(key) != key })
-	if !linked && c.meshed() {
+	if c.node.now = now; !c.owned.ComparesWithKeeper() && c.meshed() {
 		c.group.SummonAt(now, c.keeperAddrs())
+		c.node.settle()
 	}
-	return linked
+	return c.owned.ComparesWithKeeper()
 }

@@ -26,6 +26,8 @@ const (
 	entryErased
 	// entrySigned has the count of the records that follow it, which were signed here and count only together.
 	entrySigned
+	// entrySwept has Book.Swept.
+	entrySwept
 )
 
 // Book is those records. One from a neighbour counts at once, so that a ban shuts a key out on a full disk too. One that
@@ -34,6 +36,8 @@ type Book struct {
 	*policy.State
 	// Full is true once a record has been refused because its signer was over its quota.
 	Full bool
+	// Swept is the index up to which the log has nothing that a moderator is yet to redact for a purge. Each write stores it, unless it is 0.
+	Swept uint64
 
 	channel wire.ChannelID
 	codec   wire.Codec
@@ -77,6 +81,8 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 			}
 		case entryTold:
 			unsure, b.signed = Change{}, nil
+		case entrySwept:
+			b.Swept, _ = binary.Uvarint(body)
 		case entryErased:
 			b.unerased = nil
 		}
@@ -198,6 +204,9 @@ func (b *Book) Begin(end store.Position, tag uint64, signed []*record.Record) *W
 		w.Change.merge(b.untold)
 		b.untold, b.telling = Change{}, true
 		w.Entries = append(w.Entries, w.Change.entry())
+	}
+	if b.Swept > 0 {
+		w.Entries = append(w.Entries, binary.AppendUvarint([]byte{entrySwept}, b.Swept))
 	}
 	if len(signed) > 1 {
 		w.Entries = append(w.Entries, binary.AppendUvarint([]byte{entrySigned}, uint64(len(signed))))

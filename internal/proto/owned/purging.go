@@ -11,14 +11,60 @@ import (
 )
 
 // A Redact names posts, so a purge misses those that its signer has not seen. A moderator redacts them as they arrive.
+// A start looks through the end of the log for those that the last run has left.
 
-// gatherStragglers is how long it waits for more, since each Redact has every member rewrite files.
-const gatherStragglers = 250 * time.Millisecond
+const (
+	// gatherStragglers is how long it waits for more, since each Redact has every member rewrite files.
+	gatherStragglers = 250 * time.Millisecond
+	// maxUnswept is how many entries a start may have to look through, and how many it does in one tick.
+	maxUnswept = 512
+)
 
 // stragglers holds such messages, which are redacted at due.
 type stragglers struct {
 	headers []policy.Header
 	due     mono.Time
+	// The start has looked through the log up to the index checked, and has ended that if resumed.
+	checked uint64
+	resumed bool
+}
+
+// sweeps reports whether this member redacts for any purge.
+func (g *Guard) sweeps() bool { return g.Role() == record.Moderator && g.book.HasPurge(g.self()) }
+
+// resumeSweeping makes a step of the start's search.
+func (g *Guard) resumeSweeping() {
+	s, log := &g.stragglers, g.config.Store
+	if s.resumed = s.resumed || !g.sweeps(); s.resumed {
+		return
+	}
+	s.checked = max(s.checked, g.book.Swept, log.First().Index)
+	for last := min(log.End().Index, s.checked+maxUnswept); s.checked < last; s.checked++ {
+		if e, err := log.EntryAt(s.checked + 1); err == nil {
+			g.noteStraggler(policy.HeaderOf(e.Message))
+		}
+	}
+	s.resumed = s.checked >= log.End().Index
+}
+
+// noteSwept has the next write store how far the log needs no search.
+func (g *Guard) noteSwept() {
+	if g.stragglers.resumed && !g.purging() && g.Role() == record.Moderator {
+		g.book.Swept = g.config.Store.End().Index
+	}
+}
+
+// sweptDue reports whether that is worth a write of its own.
+func (g *Guard) sweptDue() bool {
+	s := &g.stragglers
+	if !s.resumed || g.member.StoreClosed() || g.config.Store.End().Index < max(s.checked, g.book.Swept)+maxUnswept {
+		return false
+	}
+	due := g.sweeps()
+	if !due {
+		s.checked = g.config.Store.End().Index
+	}
+	return due
 }
 
 // noteStraggler takes a message that is entering the log.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/minutes"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store"
@@ -74,4 +75,9 @@ func (g *Guard) RewriteRecords() {
 		g.book.Rewrite()
 		g.member.Touch()
 	}
+}
+
+// ComparesWithKeeper reports whether Status covers a keeper's records.
+func (g *Guard) ComparesWithKeeper() bool {
+	return g.exchange.Compares(func(key wire.Key) bool { return g.Principal(key) != key })
 }

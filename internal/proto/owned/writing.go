@@ -115,6 +115,8 @@ func (g *Guard) writeAt() mono.Time {
 		return max(g.retryAt, g.now())
 	case g.purging():
 		return g.stragglers.due
+	case g.sweptDue():
+		return g.now()
 	}
 	return mono.Never
 }
@@ -126,7 +128,7 @@ func (g *Guard) planWrite() *commits.Task {
 		commits.Notify(signers, g.left)
 		return nil
 	}
-	if g.purging() && g.stragglers.due <= g.now() {
+	if g.noteSwept(); g.purging() && g.stragglers.due <= g.now() {
 		g.signed = append(g.signed, g.redactStragglers()...)
 	}
 	w := g.book.Begin(g.config.Store.End(), g.config.Rand.Uint64(), g.signed)
@@ -173,10 +175,11 @@ func (g *Guard) written(w *minutes.Write) {
 }
 
 func (g *Guard) erasingDue() bool {
-	return !g.member.StoreClosed() && (g.erasing < len(g.book.Unerased()) || g.erasing > 0 && !g.config.Store.Redacting())
+	return !g.member.StoreClosed() && (!g.stragglers.resumed || g.erasing < len(g.book.Unerased()) || g.erasing > 0 && !g.config.Store.Redacting())
 }
 
 func (g *Guard) erase() {
+	g.resumeSweeping()
 	unerased := g.book.Unerased()
 	for _, id := range unerased[g.erasing:] {
 		if pick := g.book.Erases(id); pick != nil {

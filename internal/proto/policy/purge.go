@@ -53,11 +53,19 @@ func (g Signer) Revive(key wire.Key, posts []wire.PostID) []record.Draft {
 	return split(record.Draft{Kind: record.Lower, Under: g.Under, Subject: key, Role: record.Writer}, posts)
 }
 
+func (s *State) isPurge(a *act, moderator wire.Key) bool {
+	return a.mutes() && a.Lists(record.ID(PurgeMark)) && (a.grant == nil || s.signer(a) == moderator)
+}
+
+// HasPurge reports whether Purged can be true of any message.
+func (s *State) HasPurge(moderator wire.Key) bool {
+	return slices.ContainsFunc(s.arrived, func(a *act) bool { return s.isPurge(a, moderator) })
+}
+
 // Purged reports whether a message is void and not redacted, and its author is under a purge by a moderator or by the owner.
 func (s *State) Purged(h Header, moderator wire.Key) bool {
 	purges := func(a *act) bool {
-		return a.mutes() && a.Lists(record.ID(PurgeMark)) && (a.grant == nil || s.signer(a) == moderator) &&
-			s.anyPass(h.Seat, func(grant *act, _ bool) bool { return !lifts(grant, a) && s.reaches(a, h.Author, grant) })
+		return s.isPurge(a, moderator) && s.anyPass(h.Seat, func(grant *act, _ bool) bool { return !lifts(grant, a) && s.reaches(a, h.Author, grant) })
 	}
 	if !slices.ContainsFunc(s.about[h.Author], purges) || s.Stands(h) || s.Redacted(h) {
 		return false
