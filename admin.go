@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"net/netip"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -83,7 +82,7 @@ func (a Admin) move(introducers []string) error {
 	if err != nil {
 		return err
 	}
-	list, now := append(names, convert(addrs, netip.AddrPort.String)...), uint64(max(0, time.Now().UnixMilli()))
+	list, now := folder.IntroducerTexts(addrs, names), uint64(max(0, time.Now().UnixMilli()))
 	return a.run(context.Background(), func(n moderate.Node) error {
 		return n.Sign(func(s policy.Signer) ([]record.Draft, error) { return s.Move(now, list) })
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/net/directory"
@@ -47,13 +48,7 @@ func (c *Channel) move(to frame.Move) error {
 	if err != nil {
 		return err
 	}
-	to.List = introducerTexts(addrs, names)
-	c.amend(func(s *Settings) {
-		if s.Owned != nil && s.Move.Edition == 0 {
-			s.Unmoved = &frame.Move{List: introducerTexts(s.Introducers, s.IntroducerNames)}
-		}
-		s.Introducers, s.IntroducerNames, s.Move = addrs, names, to
-	})
+	c.amend(func(s *Settings) { s.TakeMove(to.Edition, directory.List{Addrs: addrs, Names: names}) })
 	c.invited = directory.List{}
 	c.useIntroducers()
 	c.moves.Tell(c.now())
@@ -64,10 +59,4 @@ func (c *Channel) move(to frame.Move) error {
 // Contacts returns the addresses of the keepers and of a few reachable members, for an invite.
 func (c *Channel) Contacts() []netip.AddrPort { return append(c.keeperAddrs(), c.group.Contacts()...) }
 
-func introducerTexts(addrs []netip.AddrPort, names []string) []string {
-	texts := slices.Clone(names)
-	for _, addr := range addrs {
-		texts = append(texts, addr.String())
-	}
-	return texts
-}
+var introducerTexts = folder.IntroducerTexts
