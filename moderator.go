@@ -137,17 +137,16 @@ const (
 func (c *Channel) doubt(basis Basis, joins bool) string {
 	why := notUpToDate
 	_ = c.with(func(now mono.Time) error { // a channel that has ended is not up to date
-		witness, lacksUnkept := c.inner.Proof(now)
 		hasJoins, _ := c.inner.RecordsStatus()
 		switch status := c.inner.StatusAt(now); {
 		case status.Recovering != "":
 			why = "it is recovering"
 		case joins && basis == ByKeepers && !c.inner.LinkKeeper(now), joins && !hasJoins: // a visit brings only the joins of authors
 			why = "it has yet to hear who has joined"
-		case lacksUnkept:
+		case c.inner.LacksUnkept():
 			why = "it lacks a message that the keepers have no room for"
 		case !status.Synced:
-		case basis != ByKeepers && !witness:
+		case basis != ByKeepers && !c.inner.IsWitness(now):
 			why = noWitness
 		default:
 			why = ""
