@@ -5,4 +5,5 @@
 - **Cause.** Only links looked at the fleet's role.
 - **Fix.** A member stops using the list while the records rule its fleet out, and may then attach another. A keeper that knows of its own ban serves nobody, so its visitors link and hear of it.
 - **Tests.** `TestABannedFleetKeepsNothingUntilItIsLetBackIn` fails without the fix. `banned_fleet_goes_on_keeping` passes (real). The first fix left a deadline that only a member with keepers ticks, so the node spun: seed 402 with `--attached` found that, and `TestDrawnOwnedSeedsWithKeepers` has it.
+- **A second fault of the fix,** found by a model acting as tester. A `Sync` that began before a change of fleet never ended, since the new visitor numbered its looks anew (real). The next fleet now takes over the old visitor. `TestASyncOutlastsAChangeOfFleet` shows it.
 - **Cost.** A demotion that voids the fleet's Grant now ends the keeping too, until a moderator attaches it again.

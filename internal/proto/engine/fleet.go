@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -53,7 +54,7 @@ func (s *services) DropFleet() {
 
 func (s *services) UseFleet(list *fleet.List) {
 	c := (*Channel)(s)
-	if c.visitor == nil {
+	if c.visitor = cmp.Or(c.visitor, c.guest.FormerVisitor()); c.visitor == nil {
 		c.visitor = visit.New((*services)(c).Calls(), (*visited)(c), list)
 	}
 	c.guest.RecallSaved(c.node.config.FS, c.id)

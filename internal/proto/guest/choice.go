@@ -43,9 +43,13 @@ func (g *Guest) ReviewList() {
 	case inUse && !may:
 		g.stopOffering()
 		g.endCalls(ErrNoFleet)
+		g.former = g.member.Visitor()
 		g.member.DropFleet()
 	}
 }
+
+// FormerVisitor returns that of a fleet which was dropped, or nil. The next fleet takes it over, since calls of Sync may wait for its looks.
+func (g *Guest) FormerVisitor() *visit.Visitor { return g.former }
 
 // named reports whether the member's invite names any of some keepers.
 func (g *Guest) named(keepers []fleet.Keeper) bool {

@@ -66,10 +66,12 @@ type Config struct {
 
 // Guest is one member's part in that.
 type Guest struct {
-	config  Config
-	member  Member
-	closed  bool
-	list    *fleet.List
+	config Config
+	member Member
+	closed bool
+	list   *fleet.List
+	// former is the visitor that it had when it last dropped a fleet, or nil.
+	former  *visit.Visitor
 	errands []*errand
 	// listing holds the calls for the list that a neighbour has named.
 	listing      []*session.Call

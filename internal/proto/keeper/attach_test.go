@@ -205,3 +205,18 @@ func TestAModeratorWhoseInviteNamesABannedFleetAttachesAnother(t *testing.T) {
 	}
 	w.mod.keep("with the new fleet")
 }
+
+func TestASyncOutlastsAChangeOfFleet(t *testing.T) {
+	w := newOwnedWorld(t)
+	other, _ := w.rival()
+	for range 10 {
+		w.mod.callIn()
+	}
+	w.mod.phone.Wake(w.now)
+	w.mod.phone.cutOff = true
+	ticket := w.mod.Sync(w.now)
+	w.setRole(w.list.Fleet, record.None)
+	w.mod.phone.cutOff = false
+	must(0, w.mod.attach(other))
+	w.within(10*time.Second, "the Sync", func() bool { return w.mod.SyncedByKeepers(ticket) })
+}
