@@ -85,7 +85,7 @@ func pushOf(m skein.Message, whole bool, err error) (*Push, error) {
 	return p, nil
 }
 
-// SyncBy is Sync that returns who ended it: "keepers" or "neighbours". With keepersOnly, neighbours cannot.
+// SyncBy is Sync that returns who ended it: "keepers", "neighbours", or "nobody" if none of those could vouch. With keepersOnly, neighbours cannot.
 func (c *Channel) SyncBy(keepersOnly bool, waitMillis int32) (*Text, error) {
 	return syncBy(keepersOnly, waitMillis, c.channel.SyncBy)
 }
