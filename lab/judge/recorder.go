@@ -34,6 +34,8 @@ const (
 	Repeat
 	// UnderLate means that the entry is lower than an earlier one of the log which was marked late, or than what the log has inherited.
 	UnderLate
+	// AfterVoid means that the entry stands, and that the earlier tries of its post which the app has read are all void.
+	AfterVoid
 )
 
 // Marker works out the Marks of one log's entries, in order.

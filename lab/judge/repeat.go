@@ -3,13 +3,13 @@ package judge
 import "slices"
 
 // This file is the rule on retries. Each try is a message, and so is owed to everybody. But of the tries of one post an
-// app is shown only the one that comes first in its log, and gets the others marked as repeats.
+// app is shown only the first in its log that stands, and gets the later ones marked as repeats.
 
 // countTry judges an entry's mark as a repeat, or its lack of one.
 func (w *worker) countTry(t *thread, life int, e event) {
 	c, total := w.ledgers[t.channel], &w.sheet.Tally
 	post := c.byRank[c.bySeq[e.seq]].post
-	switch had := w.posts.has(post); {
+	switch had := w.posts.has(post) && !e.is(AfterVoid); {
 	case had && e.is(Repeat):
 		total.Repeats++
 	case had:

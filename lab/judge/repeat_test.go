@@ -34,10 +34,15 @@ func TestRepeats(t *testing.T) {
 		play func(*stage)
 		want report.Promises
 	}{
-		"the first try comes first":  {play: func(s *stage) { s.get(6, 0, cat); s.repeat(7, 1, cat) }},
-		"the second try comes first": {play: func(s *stage) { s.get(6, 1, cat); s.repeat(7, 0, cat) }},
-		"the text comes twice":       {want: report.Promises{Duplicated: 1}, play: func(s *stage) { s.get(6, 0, cat); s.get(7, 1, cat) }},
-		"the text never comes":       {want: report.Promises{WronglyRepeated: 1}, play: func(s *stage) { s.repeat(6, 0, cat); s.repeat(7, 1, cat) }},
+		"the first try comes first":   {play: func(s *stage) { s.get(6, 0, cat); s.repeat(7, 1, cat) }},
+		"the second try comes first":  {play: func(s *stage) { s.get(6, 1, cat); s.repeat(7, 0, cat) }},
+		"the text comes twice":        {want: report.Promises{Duplicated: 1}, play: func(s *stage) { s.get(6, 0, cat); s.get(7, 1, cat) }},
+		"the text never comes":        {want: report.Promises{WronglyRepeated: 1}, play: func(s *stage) { s.repeat(6, 0, cat); s.repeat(7, 1, cat) }},
+		"the text follows a void try": {play: func(s *stage) { s.get(6, 0, cat); s.phones[cat].GotMarked(at(7), 0, 1, judge.AfterVoid) }},
+		"a void try hides the text": {want: report.Promises{WronglyRepeated: 1}, play: func(s *stage) {
+			s.get(6, 0, cat)
+			s.phones[cat].GotMarked(at(7), 0, 1, judge.AfterVoid|judge.Repeat)
+		}},
 		"the text comes at the later entry": {want: report.Promises{WronglyRepeated: 1, Duplicated: 1}, play: func(s *stage) {
 			s.repeat(6, 0, cat)
 			s.get(7, 1, cat)
