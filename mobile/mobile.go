@@ -235,7 +235,8 @@ func (c *Channel) Resume() error { return coded(c.channel.Resume()) }
 // Wake connects this one channel although it is paused or the node sleeps, until the next Pause or Sleep.
 func (c *Channel) Wake() error { return coded(c.channel.Wake()) }
 
-// Sync returns once the log has all that the neighbours have now, and nothing is missing. It fails after waitMillis.
+// Sync returns once the log has all that the neighbours have now, and nothing is missing. With keepers it waits for all
+// that is kept instead. It fails after waitMillis.
 func (c *Channel) Sync(waitMillis int32) error { return within(waitMillis, c.channel.Sync) }
 
 // GiveUp gives up the messages that the status lists as missing, so that those behind them are delivered.
@@ -317,7 +318,7 @@ func (c *Channel) Submit(key string, payload []byte, answers string) (*Sent, err
 // SendEphemeral offers a payload to the members who are online now.
 func (c *Channel) SendEphemeral(payload []byte) error { return coded(c.channel.SendEphemeral(payload)) }
 
-// State returns "unknown", "saved" or "confirmed". It first waits up to waitMillis for confirmation.
+// State returns "unknown", "saved", "confirmed" or "void". It first waits up to waitMillis for confirmation.
 func (c *Channel) State(id string, waitMillis int32) (string, error) {
 	parsed, err := view.ParseID(id)
 	if err != nil {
