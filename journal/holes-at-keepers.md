@@ -23,9 +23,12 @@ The options below were weighed by argument, unless a run is named.
 
 - We first kept the rule that a keeper passes what a linked sibling has delivered the heads without, taking it for proof. A tester broke it with a damaged sibling.
 - With keepers that only park, a reader heard nothing of an answer whose question was gone. Keepers now tell their neighbours of it. Two authors prove that somebody had the question, which is reason to report it and none to pass it.
+- Only the last four words for an ID were remembered, so phones displaced the sibling's word that a refill needs. Seed 511 of `--brief` found it, and `TestASiblingsWordOutlastsThoseOfManyPhones` shows it.
 
 ## What is left
 
+- Keepers stop naming a trimmed head that they never held, or never begin to. A visitor that lacks that branch is then told only once somebody cites it. `TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers` is expected to fail.
+  Naming such heads until they are cited would name some for good, since what cites them may be trimmed too. Every later newcomer would then wait for a search.
 - A keeper that passes an ID on one sibling's word, while the other holds it and is down, counts as ready before it has asked the other. It asks when their link comes up.
 - Old history that fills a hole enters the log last. Under a byte limit it can push out newer messages.
 - Older phones fill no holes on a visit, and older keepers name none.

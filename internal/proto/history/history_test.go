@@ -36,7 +36,7 @@ type actor struct {
 	// listed counts the IDs that Awaited has returned, and sent its frames.
 	listed, sent int
 	// A stubborn actor answers every search as one does that has no room for it.
-	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf, keeper bool
+	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf, keeper, refills bool
 }
 
 func (a *actor) Peers() []*mesh.Peer { return a.peers }
@@ -64,7 +64,7 @@ func (a *actor) Lacks(id wire.ID) bool {
 	return !slices.Contains(a.holds, id) && !slices.Contains(a.givenUp(), id)
 }
 
-func (a *actor) Keeps() bool { return false }
+func (a *actor) Keeps() bool { return a.refills }
 
 func (a *actor) IsKeeper(p *mesh.Peer) bool { return a.far[p.Slot].keeper }
 

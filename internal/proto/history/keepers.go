@@ -15,8 +15,8 @@ import (
 // What has expired at a sibling is skipped. Any other passed ID is a hole, which the keeper goes on seeking with all its
 // ancestors. So it borrows no phone's cut, and never takes a hole for its start.
 
-// maxDisclaimed bounds the IDs for which a keeper remembers such words, and maxDisclaimers the members for each.
-const maxDisclaimed, maxDisclaimers = 1024, 4
+// maxDisclaimed bounds the IDs for which a keeper remembers such words, and maxDisclaimers the phones for each.
+const maxDisclaimed, maxDisclaimers = 1024, 16
 
 // Fleet tells a channel's keepers from its other members.
 type Fleet interface {
@@ -52,8 +52,8 @@ func (h *History) noteWord(id wire.ID, w word) {
 	}
 	if at := slices.IndexFunc(words, func(other word) bool { return other.by == w.by }); at >= 0 {
 		words[at].trimmed = words[at].trimmed && w.trimmed
-	} else {
-		h.words[id] = append(words[max(0, len(words)+1-maxDisclaimers):], w)
+	} else if len(words) < maxDisclaimers || w.sibling {
+		h.words[id] = append(words, w)
 	}
 }
 

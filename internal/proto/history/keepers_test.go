@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func (a *actor) IsHole(wire.ID) bool { return false }
 
 func (a *actor) AuthorsBehind(wire.ID) int { return 1 }
 
-func (a *actor) Refills() bool { return false }
+func (a *actor) Refills() bool { return a.refills }
 
 // Older keepers say Passed to phones too.
 func TestAKeepersPassedIsNoConsent(t *testing.T) {
@@ -28,4 +29,14 @@ func TestAKeepersPassedIsNoConsent(t *testing.T) {
 	if p.run(time.Minute, func() bool { return false }); len(reader.Waivers) > 0 || len(reader.MissingIDs()) != 1 {
 		t.Errorf("it has given up %v, and misses %v", reader.givenUp(), reader.MissingIDs())
 	}
+}
+
+func TestASiblingsWordOutlastsThoseOfManyPhones(t *testing.T) {
+	p, keeper := newPlay(t, at(5), slices.Repeat([]frame.Stance{frame.Passed}, 8)...)
+	keeper.keeper, keeper.refills, p.actors[1].keeper = true, true, true
+	for i, peer := range keeper.peers {
+		peer.Key = wire.Key{byte(i)}
+	}
+	p.run(time.Minute, nil)
+	p.same("passed", keeper.givenUp(), at(5))
 }

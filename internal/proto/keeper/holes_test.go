@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func (m member) configure(change func(*engine.Settings)) {
@@ -253,4 +254,32 @@ func TestKeepersPassAGapThatHoldsUpOnlyAPackedCopy(t *testing.T) {
 			t.Errorf("keeper %d lacks Bob's head, so each of his Syncs waits for that deposit", i)
 		}
 	}
+}
+
+// Refilled keepers name a head that had expired only until their logs are higher.
+func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
+	w := newWorld(t)
+	ann, bob := w.attached(1), w.attached(1)
+	w.run(time.Minute)
+	bob.phone.Sleep(w.now)
+	aside := ann.keep("old news")
+	ann.phone.Node = nil
+	w.change(func(l *fleet.List) { l.Policy.RetainAge = 10 * time.Second })
+	w.run(time.Minute)
+	for _, k := range w.keepers {
+		k.wipe()
+		w.run(time.Second)
+		w.within(5*time.Second, "the refill", k.ready)
+	}
+	cat := w.newNode()
+	first := wire.NewSolo(bob.ID(), cat.key, wire.Nonce{1}, nil, []byte("written offline"))
+	second := wire.NewSolo(bob.ID(), cat.key, wire.Nonce{1}, []wire.ID{first.ID}, []byte("and so is this"))
+	w.keepers[0].Channel(bob.ID()).TakeFromSibling(wire.Key{}, [][]byte{first.Raw, second.Raw})
+	w.run(time.Second)
+	bob.phone.Wake(w.now)
+	if w.run(2 * time.Minute); !bob.Had(second.ID) {
+		t.Fatal("Bob lacks the later messages")
+	}
+	missing := bob.Status().Missing
+	unmet.Bound(t, slices.Contains(missing, aside), "Bob misses %v, and should miss %v", missing, aside)
 }
