@@ -44,6 +44,7 @@ func (g *Guest) ReviewList() {
 		g.stopOffering()
 		g.endCalls(ErrNoFleet)
 		g.former = g.member.Visitor()
+		g.setOusted(folder.Ousted{List: g.list.Raw, At: g.member.Wall()})
 		g.member.DropFleet()
 	}
 }

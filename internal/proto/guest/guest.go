@@ -77,6 +77,7 @@ type Guest struct {
 	listing      []*session.Call
 	subscription subscription
 	kept         kept
+	notice       notice
 	// pressing is what the records' exchange was last told. At settlesAt, unless that is 0, one holder of the owed records is enough.
 	pressing  bool
 	settlesAt mono.Time
@@ -110,7 +111,7 @@ func (g *Guest) stop(e *errand) {
 
 // Deadline returns when one of the three ticks is next due.
 func (g *Guest) Deadline() mono.Time {
-	due := g.owedDeadline()
+	due := min(g.owedDeadline(), g.noticeDeadline())
 	if g.member.Visitor() != nil { // the other two are ticked only then
 		due = min(due, g.subscriptionDeadline(), g.storeKeptAt())
 	}
@@ -129,6 +130,7 @@ func (g *Guest) TickErrands() {
 		}
 	}
 	g.tickOwed()
+	g.tickNotice()
 }
 
 // FleetReplaced forgets what the last fleet has kept, and has the next one given the subscription.
@@ -142,6 +144,7 @@ func (g *Guest) FleetReplaced() {
 // Close ends all the channel's calls, and those of its visitor.
 func (g *Guest) Close() {
 	g.closed = true
+	g.stopNotice()
 	if g.stopListing(); g.member.Visitor() != nil {
 		g.member.Visitor().Sleep(g.member.Now())
 	}

@@ -220,3 +220,21 @@ func TestASyncOutlastsAChangeOfFleet(t *testing.T) {
 	must(0, w.mod.attach(other))
 	w.within(10*time.Second, "the Sync", func() bool { return w.mod.SyncedByKeepers(ticket) })
 }
+
+func TestAFleetThatWasOutOfReachIsToldOfItsBan(t *testing.T) {
+	w := newOwnedWorld(t)
+	other, _ := w.rival()
+	w.mod.phone.Sleep(w.now)
+	w.setRole(w.list.Fleet, record.None)
+	must(0, w.mod.attach(other))
+	w.run(time.Minute)
+	w.hold = func(p packet) bool { // no link carries the ban
+		if !session.Owns(p.data) {
+			clear(p.data)
+		}
+		return false
+	}
+	w.mod = w.mod.restart()
+	w.within(time.Second, "the ban", func() bool { return must(w.keepers[0].Channel(w.mod.ID()).Policy()).Bars(w.list.Fleet) })
+	w.within(time.Second, "the end of the notice", func() bool { return w.mod.Settings().Ousted.List == nil })
+}

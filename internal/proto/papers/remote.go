@@ -94,7 +94,12 @@ func (e *Exchange) Credentials() []byte {
 	if !e.State.Rejoined(e.Self) {
 		return nil
 	}
-	return e.encode(true, slices.DeleteFunc(e.State.Papers(e.Self), isLong))
+	return e.PapersOf(e.Self)
+}
+
+// PapersOf returns those of a key as an answer, without the long ones.
+func (e *Exchange) PapersOf(key wire.Key) []byte {
+	return e.encode(true, slices.DeleteFunc(e.State.Papers(key), isLong))
 }
 
 // readAnswer splits one up. Rest is nil if it has no sequel.

@@ -77,6 +77,27 @@ func (p probe) outcome(now mono.Time, e *Errand, _ bool, refusal fleet.Refusal) 
 	return false, refusal
 }
 
+// notice is some records, as an answer.
+type notice []byte
+
+// Notify returns the errand that hands a fleet just those.
+func Notify(now mono.Time, config Config, list *fleet.List, records []byte) *Errand {
+	return newErrand(now, config, list, notice(records))
+}
+
+func (n notice) request(int) (kind, []byte) { return kindRecords, appendSized([]byte{0}, n) }
+
+func (notice) read(_ int, answer *wire.Reader) progress {
+	if answer.Byte() == 1 {
+		return storing
+	}
+	return handedOver
+}
+
+func (notice) outcome(_ mono.Time, _ *Errand, accepted bool, refusal fleet.Refusal) (bool, fleet.Refusal) {
+	return accepted, refusal
+}
+
 // admit is the keeper's side. The ticket shows that the caller has the channel's secret, and records speak for themselves.
 // A keeper cannot judge a caller before it has the channel, so the first ticket opens that.
 func admit(now mono.Time, keeper Keeper, from wire.Key, r *wire.Reader) (fields []byte, refusal fleet.Refusal) {

@@ -1,0 +1,83 @@
+package guest
+
+import (
+	"errors"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// A phone that only visits hears that its fleet is banned from nobody but that fleet. So a member that drops one tells its
+// keepers why, whenever it is awake. They may be gone for good, so a try lasts noticeTry, and the duty noticeLife.
+const noticeTry, rarestNotice, noticeLife = 10 * time.Second, time.Hour, 30 * 24 * time.Hour
+
+type notice struct {
+	// errand is the present try, or nil. It ends at due, and otherwise the next begins then.
+	errand *visit.Errand
+	due    mono.Time
+	pause  time.Duration
+}
+
+func (g *Guest) setOusted(ousted folder.Ousted) {
+	g.stopNotice()
+	g.notice = notice{}
+	g.config.Writer.Amend(func(s *folder.Settings) { s.Ousted = ousted })
+}
+
+func (g *Guest) stopNotice() {
+	if n := &g.notice; n.errand != nil {
+		n.errand.Cancel()
+		n.errand = nil
+	}
+}
+
+func (g *Guest) owesNotice() bool {
+	return g.config.Settings.Ousted.List != nil && g.member.Awake() && !g.closed
+}
+
+func (g *Guest) noticeDeadline() mono.Time {
+	switch n := &g.notice; {
+	case n.errand == nil && !g.owesNotice():
+		return mono.Never
+	case n.errand == nil:
+		return max(n.due, g.member.Now())
+	case g.owesNotice():
+		return min(n.due, n.errand.Deadline())
+	}
+	return g.member.Now()
+}
+
+func (g *Guest) tickNotice() {
+	now, n := g.member.Now(), &g.notice
+	switch {
+	case g.noticeDeadline() > now:
+	case n.errand == nil:
+		g.beginNotice(now)
+	case !g.owesNotice():
+		g.stopNotice()
+		n.due = now
+	case now >= n.due:
+		g.stopNotice()
+		n.due, n.pause = now.Add(n.pause), min(2*n.pause+noticeTry, rarestNotice)
+	default:
+		if list, err := n.errand.Tick(now); list != nil || errors.Is(err, fleet.Barred) { // keepers that know of it serve nobody
+			g.setOusted(folder.Ousted{})
+		} else if err != nil {
+			n.errand = nil
+		}
+	}
+}
+
+func (g *Guest) beginNotice(now mono.Time) {
+	ousted := g.config.Settings.Ousted
+	list, err := fleet.ParseList(ousted.List)
+	if err != nil || list.Fleet == g.Edition().Fleet || g.member.Wall().Sub(ousted.At) > noticeLife {
+		g.setOusted(folder.Ousted{})
+		return
+	}
+	g.notice.errand = visit.Notify(now, g.member.Calls(), list, g.config.Guard.Papers().PapersOf(list.Fleet))
+	g.notice.due = now.Add(noticeTry)
+}
