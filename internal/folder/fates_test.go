@@ -32,7 +32,8 @@ var fates = map[string]string{
 	// These describe the log, or what goes on while it is a member.
 	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Packed": "L", "Fleet.Pending": "L",
 	"Fleet.Subscription": "L", "Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
-	"JoinedAt": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L", "Pushed": "L", "Returns": "L",
+	"JoinedAt": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
+	"Ousted": "L", "Pushed": "L", "Returns": "L",
 	"Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
 	// This is one fleet's word.
 	"Fleet.Kept": "LF",
