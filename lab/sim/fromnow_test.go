@@ -271,6 +271,15 @@ func TestFromNowMeansFromTheJoinAndNotTheFirstContact(t *testing.T) {
 	t.Parallel()
 	for name, source := range map[string]func(s *story, alice *person){
 		"a member of long standing": func(*story, *person) {},
+		"a member that freezes as it is asked": func(s *story, alice *person) {
+			bob := s.people[2]
+			s.heal(bob)
+			s.within(time.Minute, "they meet", func() bool { return len(bob.status().Neighbours) > 0 })
+			s.wait(300 * time.Millisecond)
+			alice.pause(true)
+			s.wait(2500 * time.Millisecond)
+			alice.pause(false)
+		},
 		"a later newcomer": func(s *story, alice *person) {
 			s.joinFromNow()
 			s.reaches = func(from, to int) bool { return from+to != 2 || from == to } // Bob never meets Alice
@@ -307,4 +316,37 @@ func TestFromNowMeansFromTheJoinAndNotTheFirstContact(t *testing.T) {
 			s.expect(len(s.people) > 3 || !bob.has(old), "he has skipped the history, unless his source could not date it")
 		})
 	}
+}
+
+func TestAStartFromNowBorrowsNoLaterGap(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, cy, dee := s.trio()
+	alice.retain(0, 5*time.Second)
+	cy.retain(1<<30, 0)
+	alice.say("old news")
+	s.allArrive(time.Minute)
+	s.wait(3 * time.Second)
+	bob := s.newcomer()
+	bob.invite.FromNow = true
+	s.cut(bob)
+	bob.restart()
+	cy.kill()
+	var later []wire.ID
+	for range 10 {
+		later = append(later, alice.say("after the join"))
+		s.wait(time.Second)
+	}
+	dee.hears(time.Minute, later...)
+	s.wait(time.Minute)
+	dee.kill()
+	alice.retain(1<<30, 0)
+	last := alice.say("past the gap")
+	cy.restart()
+	cy.hears(2*time.Minute, last)
+	alice.kill()
+	s.heal(bob)
+	s.within(2*time.Minute, "his log has begun", func() bool { return bob.channel.Settings().Start != nil })
+	dee.restart()
+	bob.hears(2*time.Minute, later...)
 }

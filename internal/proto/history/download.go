@@ -2,8 +2,8 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
@@ -16,8 +16,8 @@ type Download struct {
 	out  pace.Sender
 	from *mesh.Peer
 	kind frame.CutKind
-	// asOf, unless nil, returns how long ago the cut is to end.
-	asOf func() time.Duration
+	// asOf, unless zero, is the frame.EditionAsOf to ask for.
+	asOf uint64
 
 	edition uint64
 	pages   [][]byte // nil where lacking
@@ -62,14 +62,10 @@ func (d *Download) Deadline() mono.Time {
 // Tick asks for the pages that are due. A repeated request replaces its answer in the neighbour's queue, so
 // it adds no load there.
 func (d *Download) Tick(now mono.Time) {
-	edition := d.edition
-	if edition == 0 && d.asOf != nil {
-		edition = frame.EditionAsOf(d.asOf() + d.from.RTT()) // the neighbour counts back from when the request arrives
-	}
 	for page := range d.lacking {
 		if d.dueAt[page] <= now {
 			d.dueAt[page] = now.Add(2 * d.from.Timeout())
-			d.out.Send(now, d.from, terms(frame.KindAskCut, pace.Control, page), frame.AskCut{Kind: d.kind, Edition: edition, Page: page}.Append(nil))
+			d.out.Send(now, d.from, terms(frame.KindAskCut, pace.Control, page), frame.AskCut{Kind: d.kind, Edition: cmp.Or(d.edition, d.asOf), Page: page}.Append(nil))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -78,7 +79,8 @@ func (h *History) fetchStart(now mono.Time, peers []*mesh.Peer) {
 	}
 	source := peers[h.failures%len(peers)]
 	if h.download = NewDownload(now, h.out, source, frame.CutAtMeeting); !undated(source) {
-		h.download.asOf = h.member.SinceJoining
+		sinceMeeting := now.Sub(cmp.Or(h.neighbours.At(source).heardAt, now))
+		h.download.asOf = frame.EditionAsOf(max(0, h.member.SinceJoining()-sinceMeeting))
 	}
 }
 
@@ -121,7 +123,7 @@ func (h *History) serveCut(now mono.Time, to *mesh.Peer, ask frame.AskCut) {
 		}
 		if ago, dated := ask.AsOf(); dated {
 			ask.Edition = 0
-			end, known, err = h.member.EndAsOf(ago, end)
+			end, known, err = h.member.EndAsOf(ago+now.Sub(met.metAt), end)
 		}
 		if upTo = end.Index + 1; !known {
 			upTo = 0
