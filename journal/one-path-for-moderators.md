@@ -41,7 +41,7 @@ Up to seven members write, go offline, trim, join from now and are restored, and
 another key's role, whatever it returns. One that succeeds must have its effect. The network and the Sync are modelled there, so `admin_test.go` tests those on real nodes.
 
 They found two faults in the new code: a `Drop` of an unseen post succeeded for a writer (79 of 3,000), and an owner's second unsynced raise passed for a check (seed 7012579, one of 20,000).
-After that, 20,000 fresh histories from seed 8000000 passed, with 722,000 calls (simulated).
+After that, 20,000 fresh histories from seed 8000000 passed, with 722,000 calls, and so did 20,000 from 9000000 after later fixes (simulated).
 
 | Rule switched off | Failures in 400 |
 | --- | --- |
