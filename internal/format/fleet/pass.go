@@ -3,6 +3,7 @@ package fleet
 import (
 	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -25,11 +26,32 @@ func (p Pass) String() string {
 	return passPrefix + base64.RawURLEncoding.EncodeToString(appendSized(appendSized(nil, p.List.Raw), p.Token))
 }
 
-// ParsePass decodes the text of a pass, in which it ignores white space, and checks the signatures.
-func ParsePass(text string) (Pass, error) {
-	encoded, found := strings.CutPrefix(strings.Join(strings.Fields(text), ""), passPrefix)
-	if !found {
-		return Pass{}, fmt.Errorf("%w: a fleet's pass starts with %q", ErrInvalid, passPrefix)
+// notBase64 matches what a mail or an editor may put into a pass, such as line breaks and the marks of a quotation.
+var notBase64 = regexp.MustCompile(`[^\w-]+`)
+
+// ParsePass finds the one pass in a text, whatever words surround it, and checks the signatures.
+func ParsePass(text string) (found Pass, err error) {
+	failure := fmt.Errorf("%w: a fleet's pass starts with %q", ErrInvalid, passPrefix)
+	for _, encoded := range strings.Split(notBase64.ReplaceAllString(text, ""), passPrefix)[1:] {
+		switch p, err := decodePass(encoded); {
+		case err != nil:
+			failure = err
+		case found.List != nil && found.String() != p.String():
+			return Pass{}, fmt.Errorf("%w: the text holds several passes; give one", ErrInvalid)
+		default:
+			found = p
+		}
+	}
+	if found.List == nil {
+		return Pass{}, failure
+	}
+	return found, nil
+}
+
+// decodePass reads the pass at the start of what follows a prefix.
+func decodePass(encoded string) (Pass, error) {
+	if len(encoded)%4 == 1 { // no base64 ends so
+		encoded = encoded[:len(encoded)-1]
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(encoded)
 	r := wire.NewReader(raw)

@@ -53,6 +53,7 @@ var (
 	errCut     = fmt.Errorf("%w: it is cut short; copy all of it", ErrInvalid)
 	errDamaged = fmt.Errorf("%w: it is damaged or incomplete; copy it again", ErrInvalid)
 	errSeveral = fmt.Errorf("%w: the text holds invites to several channels; give one", ErrInvalid)
+	errDiffer  = fmt.Errorf("%w: the text holds several invites to the channel, and one may be revoked; give only the newest", ErrInvalid)
 
 	encoding   = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -186,6 +187,9 @@ func Parse(text string) (Invite, error) {
 			failure = err
 		case found.Secret != wire.Secret{} && found.Secret != inv.Secret:
 			return Invite{}, errSeveral
+		case found.Owned != nil && inv.Owned != nil && found.Owned.Seed != inv.Owned.Seed:
+			return Invite{}, errDiffer
+		case found.Owned != nil && inv.Owned == nil: // that one admits nobody
 		default:
 			found = inv
 		}
