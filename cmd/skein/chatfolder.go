@@ -38,7 +38,7 @@ func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invi
 		dirs = slices.Concat(holders, others)
 	}
 	for _, c.Dir = range dirs {
-		if node, err = skein.Open(c.Dir, skein.Options{Listen: c.Listen, Advertise: c.Advertise, Proxy: c.Proxy, NoTunnel: c.NoTunnel}); !errors.Is(err, skein.ErrLocked) {
+		if node, err = skein.Open(c.Dir, c.options()); !errors.Is(err, skein.ErrLocked) {
 			break
 		}
 	}
@@ -52,6 +52,10 @@ func (c *chatCommand) enter(ctx context.Context, folders string, inv *skein.Invi
 		return nil, nil, false, errors.Join(err, node.Close())
 	}
 	return node, channel, founded, nil
+}
+
+func (c *chatCommand) options() skein.Options {
+	return skein.Options{Listen: c.Listen, Advertise: c.Advertise, Proxy: c.Proxy, NoTunnel: c.NoTunnel}
 }
 
 // takeTurn waits until no other chat is looking through the default folders. So each sees the channel that the one before

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"time"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/chat"
@@ -19,49 +18,37 @@ func (c *chatCommand) sendLeftovers(ctx context.Context, folders string, inv *sk
 	defer cancel()
 	holders, _, meant := c.defaultDirs(folders, inv)
 	for _, dir := range holders[min(1, len(holders)):] {
-		if !c.sendFrom(ctx, folders, dir, meant[0], inv) {
-			fmt.Fprintln(os.Stderr, "* that is not yet confirmed; the next chat tries again")
-			return
-		}
+		c.sendFrom(ctx, folders, dir, meant[0], inv)
 	}
 }
 
-// sendFrom does that for one folder, and reports whether to go on. A folder that is in use sends its own lines, and one
+// sendFrom does that for one folder. A folder that is in use sends its own lines, and one
 // that does not open is left for the chat that chooses it to report.
-func (c *chatCommand) sendFrom(ctx context.Context, folders, dir string, id skein.ChannelID, inv *skein.Invite) bool {
-	var options skein.Options
+func (c *chatCommand) sendFrom(ctx context.Context, folders, dir string, id skein.ChannelID, inv *skein.Invite) {
+	options := c.options()
+	options.Listen, options.Advertise = "", ""
 	if host, _, err := net.SplitHostPort(c.Listen); err == nil { // the folder keeps its port, which its invites name
 		options.Listen = net.JoinHostPort(host, "0")
 	}
 	turn, err := takeTurn(ctx, folders)
 	if err != nil {
-		return true // the chat's own turn reports it
+		return // the chat's own turn reports it
 	}
 	defer turn.Close()
 	node, err := skein.Open(dir, options)
 	if err != nil {
-		return true
+		return
 	}
 	defer node.Close()
 	channel, ok := node.Channel(id)
-	if !ok || channel.Status().Outbox == 0 {
-		return true
+	if !ok || channel.Status().Owed == 0 {
+		return
 	}
 	_ = turn.Close() // the folder is now really in use
 	if inv != nil {
 		_, _ = node.Join(*inv) // it only adds whom to dial
 	}
 	fmt.Fprintf(os.Stderr, "* first sending what an earlier chat saved in %s\n", dir)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	alone := time.AfterFunc(chat.MeetingSpell, cancel)
-	for status := range channel.Watch(ctx) {
-		if status.Outbox == 0 {
-			return true
-		}
-		if len(status.Neighbours) > 0 {
-			alone.Stop()
-		}
-	}
-	return false
+	room := chat.Room{Console: chat.Console{Notes: os.Stderr}, Channel: channel}
+	room.SendSaved(ctx)
 }

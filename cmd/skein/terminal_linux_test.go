@@ -15,7 +15,8 @@ import (
 )
 
 // chatOnTerminal starts a chat that reads from a new pseudo-terminal, and returns the terminal's two faces.
-func chatOnTerminal(t *testing.T, m *Member, redirected bool) (keyboard io.Writer, screen *Output) {
+// What is early is typed before the chat starts.
+func chatOnTerminal(t *testing.T, m *Member, redirected bool, early ...string) (keyboard io.Writer, screen *Output) {
 	ours := Must(os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0))
 	t.Cleanup(func() { ours.Close() })
 	Check(unix.IoctlSetPointerInt(int(ours.Fd()), unix.TIOCSPTLCK, 0))
@@ -27,11 +28,23 @@ func chatOnTerminal(t *testing.T, m *Member, redirected bool) (keyboard io.Write
 	if !redirected {
 		p.Stdout = theirs
 	}
+	go io.Copy(&p.out, ours) //nolint:errcheck // ends with the chat
+	Must(io.WriteString(ours, strings.Join(early, "")))
 	Check(p.Start())
 	t.Cleanup(p.kill)
-	go io.Copy(&p.out, ours) //nolint:errcheck // ends with the chat
 	p.out.Await(t, "your key and messages")
 	return ours, &p.out
+}
+
+func TestPasteBeforeThePromptIsNotSentCut(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	keyboard, screen := chatOnTerminal(t, ann, false, strings.Repeat("a row, ", 1000), "\r")
+	fmt.Fprint(keyboard, "short\r")
+	if got := posts(ann, 1)[0]; got != `{"text":"short"}` {
+		t.Fatalf("got %d bytes", len(got))
+	}
+	screen.Await(t, "not sent: .* paste it again")
 }
 
 func TestLongPasteArrivesWholeOrIsRefused(t *testing.T) {

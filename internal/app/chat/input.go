@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/internal/proto/commits"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 // commandWord leaves a path such as /etc/hosts a message.
 var commandWord = regexp.MustCompile(`^/[A-Za-z][A-Za-z-]*$`)
 
-// These errors end the input. The line that they are given for is not saved.
+// These errors end the input. The line that they are given for is not saved, unless they come with errUnsure.
 var (
 	errInterrupted = errors.New("the chat was interrupted")
 	errRecovering  = errors.New("the folder is still getting its own messages back; wait longer with --wait, or pass --give-up")
@@ -36,8 +37,8 @@ var (
 // errUnsure marks a send that failed after it may have reached the disk.
 var errUnsure = errors.New("may have been saved, so look for it before you send it again")
 
-// refusals are the errors of a send that saved nothing.
-var refusals = []error{skein.ErrBusy, skein.ErrFull, skein.ErrTooLarge, skein.ErrUnknownAnswer, skein.ErrForbidden}
+// refusals are the errors of a send that saved nothing, unless they are commits.ErrUncertain too.
+var refusals = []error{skein.ErrBusy, skein.ErrFull, skein.ErrTooLarge, skein.ErrUnknownAnswer, skein.ErrForgottenAnswer, skein.ErrForbidden}
 
 // sendLines obeys each line until the input ends. What it says of a line is what became of it, whenever ctx ends.
 func (r *Room) sendLines(ctx context.Context) (failure error) {
@@ -48,12 +49,14 @@ func (r *Room) sendLines(ctx context.Context) (failure error) {
 		} else if !errors.Is(err, io.EOF) && !errors.Is(err, errTooLong) && !errors.Is(err, errInterrupted) {
 			return errors.Join(failure, fmt.Errorf("read line %d of the input: %w", number, err))
 		}
-		switch {
+		switch last := errors.Is(err, errInterrupted) || errors.Is(err, errRecovering); {
 		case err == nil:
 			continue
 		case errors.Is(err, io.EOF):
 			return failure
-		case errors.Is(err, errInterrupted) || errors.Is(err, errRecovering):
+		case last && errors.Is(err, errUnsure):
+			return errors.Join(failure, fmt.Errorf("line %d %w; none after it was sent", number, err))
+		case last:
 			return errors.Join(failure, fmt.Errorf("line %d was not sent, nor any after it: %w", number, err))
 		case errors.Is(err, errUnsure):
 			r.Note("line %d %v", number, err)
@@ -144,17 +147,26 @@ func (r *Room) obey(ctx context.Context, line string) error {
 
 // send makes a pipe wait while the outbox is full or the channel is busy, and up to Wait for a recovery. A person
 // is told after one attempt, since nothing reads the keyboard meanwhile.
-func (r *Room) send(ctx context.Context, payload []byte, answers []skein.ID) error {
+func (r *Room) send(ctx context.Context, payload []byte, answers []skein.ID) (failure error) {
+	unsure := false
+	defer func() {
+		if failure != nil && unsure {
+			failure = fmt.Errorf("%w: %w", errUnsure, failure)
+		}
+	}()
 	for key, began, told := rand.Text(), time.Now(), false; ctx.Err() == nil || r.Interactive; time.Sleep(retryPause) {
 		// A send that is cancelled may be saved all the same, so an attempt that has begun must finish.
-		_, err := r.Channel.Send(context.WithoutCancel(ctx), key, payload, answers...)
+		id, err := r.Channel.Send(context.WithoutCancel(ctx), key, payload, answers...)
+		if err == nil {
+			r.watch(id, true)
+			return nil
+		}
 		is := func(target error) bool { return errors.Is(err, target) }
+		unsure = unsure || is(commits.ErrUncertain) || !slices.ContainsFunc(refusals, is)
 		recovering := is(skein.ErrBusy) && r.Channel.Status().Recovering != ""
 		switch {
 		case is(skein.ErrForgottenAnswer): // the question was read in this log, so the answer follows it anyway
 			answers = nil
-		case err != nil && !slices.ContainsFunc(refusals, is):
-			return fmt.Errorf("%w: %w", errUnsure, err)
 		case r.Interactive || !is(skein.ErrBusy) && !is(skein.ErrFull):
 			return err
 		case recovering && time.Since(began) >= r.Wait:

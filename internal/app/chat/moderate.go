@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,10 +31,8 @@ var commands = map[string]command{
 		key, role, _ := strings.Cut(arguments, " ")
 		return r.setRole(ctx, key, strings.TrimSpace(role))
 	},
-	"/ban": func(r *Room, ctx context.Context, key string) error { return r.setRole(ctx, key, "none") },
-	"/purge": func(r *Room, ctx context.Context, key string) error {
-		return r.setRole(ctx, key, "none", skein.RedactAll())
-	},
+	"/ban":   func(r *Room, ctx context.Context, key string) error { return r.setRole(ctx, key, "none") },
+	"/purge": (*Room).purge,
 	"/fleet": func(r *Room, ctx context.Context, pass string) error {
 		return r.done(view.Within(ctx, r.Wait, func(ctx context.Context) error { return r.Channel.AttachFleet(ctx, pass) }))
 	},
@@ -53,16 +52,34 @@ func (r *Room) done(err error) error {
 	return err
 }
 
-// lower makes a call about a key. If the node knows too little for it, a second try goes ahead all the same.
-func (r *Room) lower(key skein.Key, call func(...skein.LowerOption) error) error {
-	var options []skein.LowerOption
-	if r.warnedOf == key {
-		options = append(options, skein.Keep())
+// lowering is a member's or an invite's key, and the role that it is to have.
+type lowering struct {
+	key  skein.Key
+	role skein.Role
+}
+
+// lower makes a call. If the node knows too little for it twice in a row, it goes ahead all the same.
+func (r *Room) lower(asked lowering, call func(...skein.LowerOption) error) error {
+	err := call()
+	if errors.Is(err, skein.ErrPartial) && r.warnedOf != nil && *r.warnedOf == asked {
+		err = call(skein.Keep())
 	}
-	err := call(options...)
-	if r.warnedOf = (skein.Key{}); errors.Is(err, skein.ErrPartial) {
-		r.warnedOf = key
+	if r.warnedOf = nil; errors.Is(err, skein.ErrPartial) {
+		r.warnedOf = &asked
 		return fmt.Errorf("%w; repeat the command to shut out all that it does not know of", err)
+	}
+	return r.done(err)
+}
+
+// purge has no such override, since the node cannot erase what it lacks.
+func (r *Room) purge(ctx context.Context, digits string) error {
+	key, err := find(digits, r.people)
+	if err != nil {
+		return err
+	}
+	r.Note("banning %v, and erasing its messages", key)
+	if err = r.admin().SetRole(ctx, key, skein.None, skein.RedactAll()); errors.Is(err, skein.ErrPartial) {
+		return fmt.Errorf("%w; repeat the command later, or on a node that has all the history", err)
 	}
 	return r.done(err)
 }
@@ -114,6 +131,7 @@ func (r *Room) listMembers(context.Context, string) error {
 
 // find returns a key that is written out, or else the only one in a list that starts with those digits.
 func find(digits string, list func() ([]skein.Member, error)) (key skein.Key, err error) {
+	digits = strings.ToLower(strings.Trim(digits, "[]:")) // as the chat prints them
 	if key.UnmarshalText([]byte(digits)) == nil {
 		return key, nil
 	}
@@ -138,7 +156,7 @@ func (r *Room) setRole(ctx context.Context, digits, name string, options ...skei
 		return err
 	}
 	r.Note("giving %v the role %v", key, role)
-	return r.lower(key, func(more ...skein.LowerOption) error {
+	return r.lower(lowering{key, role}, func(more ...skein.LowerOption) error {
 		return r.admin().SetRole(ctx, key, role, append(options, more...)...)
 	})
 }
@@ -148,21 +166,37 @@ func (r *Room) revoke(ctx context.Context, digits string) error {
 	if err != nil {
 		return err
 	}
-	return r.lower(key, func(options ...skein.LowerOption) error { return r.admin().Revoke(ctx, key, options...) })
+	return r.lower(lowering{key: key}, func(options ...skein.LowerOption) error { return r.admin().Revoke(ctx, key, options...) })
 }
+
+// byAuthor matches the first digits of a key in brackets, and then text.
+var byAuthor = regexp.MustCompile(`^\[([[:xdigit:]]{6,64})\]:? +(.+)$`)
 
 func (r *Room) remove(ctx context.Context, text string) error {
 	found, err := r.Channel.Latest(searched)
 	if err != nil {
 		return err
 	}
-	found = slices.DeleteFunc(found, func(m skein.Message) bool {
-		return text == "" || len(m.Payload) == 0 || !strings.Contains(*postOf(m).Text, text)
-	})
-	if len(found) != 1 {
-		return fmt.Errorf("%d of the latest messages have that text, and it takes just one", len(found))
+	var author string
+	if parts := byAuthor.FindStringSubmatch(text); parts != nil {
+		author, text = strings.ToLower(parts[1]), parts[2]
 	}
-	return r.done(r.admin().Redact(ctx, found[0].Post))
+	found = slices.DeleteFunc(found, func(m skein.Message) bool {
+		return text == "" || len(m.Payload) == 0 || !strings.HasPrefix(m.Author.String(), author) || !strings.Contains(*postOf(m).Text, text)
+	})
+	if whole := slices.DeleteFunc(slices.Clone(found), func(m skein.Message) bool { return strings.TrimSpace(*postOf(m).Text) != text }); len(whole) > 0 {
+		found = whole
+	}
+	// No more text can tell one author's equal lines apart, so they go one at a time.
+	if len(found) == 0 || slices.ContainsFunc(found, func(m skein.Message) bool {
+		return m.Author != found[0].Author || *postOf(m).Text != *postOf(found[0]).Text
+	}) {
+		return fmt.Errorf("%d of the latest messages have that text, and it takes just one; give more of it, or put the author's [KEY] first", len(found))
+	}
+	if len(found) > 1 {
+		r.Note("removing the last of %d equal messages", len(found))
+	}
+	return r.done(r.admin().Redact(ctx, found[len(found)-1].Post))
 }
 
 // tellOf says that lines which cannot be taken back may no longer stand.

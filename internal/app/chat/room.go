@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -34,22 +33,24 @@ type Room struct {
 
 	sent, synced bool
 	toldOfPast   sync.Once
-	// warnedOf is the key about which the last command met skein.ErrPartial.
-	warnedOf skein.Key
+	// warnedOf is the last lowering, if it met skein.ErrPartial.
+	warnedOf *lowering
 
 	mu    sync.Mutex
 	shown skein.Position
 	last  skein.ID // of the last message from someone else
 	// hidden holds the latest messages that were void when their turn came.
 	hidden []skein.Message
+	own    ownLines
 }
 
 // Run sends each line typed and shows each message, until ctx or the input ends. It fails if a line was
-// not sent or the output failed, or if a pipe leaves a message unconfirmed.
+// not sent or the output failed, or if a pipe leaves a message unconfirmed or void.
 func (r *Room) Run(ctx context.Context) error {
 	if r.Interactive {
 		r.help()
 	}
+	r.watchOutbox()
 	ctx, stop := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { r.showStatus(ctx) })
@@ -74,11 +75,11 @@ func (r *Room) Run(ctx context.Context) error {
 	} else if r.History < 0 && !r.Interactive && !r.Follow {
 		err = errors.Join(err, errors.New("interrupted, so the history may be incomplete"))
 	}
-	if count := r.Channel.Status().Outbox; count > 0 {
-		unconfirmed := fmt.Errorf("%d saved but not yet confirmed; sending goes on when this folder is next opened", count)
-		if !r.Interactive {
-			return errors.Join(err, unconfirmed)
-		}
+	unconfirmed, void := r.unconfirmed(), r.checkOwed()
+	if !r.Interactive {
+		return errors.Join(err, void, unconfirmed)
+	}
+	if unconfirmed != nil {
 		r.Note("%v", unconfirmed)
 	}
 	return err

@@ -41,9 +41,13 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
+		if m.Change == nil && m.Author == r.Self && !m.Repeat {
+			r.watch(m.ID, false)
+		}
 		switch r.shown = m.Position; {
 		case m.Change != nil:
 			r.tellOf(m.Change)
+			r.review(m.Change)
 			for _, restored := range r.restoredBy(m.Change) {
 				r.write(&lines, restored)
 			}

@@ -47,6 +47,7 @@ func terminal(in, out *os.File) (Console, error) {
 		width, height, _ = term.GetSize(int(out.Fd())) // zero leaves the editor's own guess
 		return width, height
 	})
+	editor.overrun = typedEarly(in) > cookedLine
 	editor.screen.SetBracketedPasteMode(true)
 	return Console{
 		Out: editor, Notes: editor, ReadLine: editor.ReadLine, Interactive: true,
@@ -64,6 +65,8 @@ type editor struct {
 	screen *term.Terminal
 	keys   keyboard
 	size   func() (width, height int)
+	// overrun is true until the first line is read, if the terminal may have cut that while it still edited lines itself.
+	overrun bool
 	// turn is held by ReadLine except while it waits for a key. Output between an Enter and the erasing would be erased instead.
 	turn sync.Mutex
 }
@@ -104,7 +107,12 @@ func (e *editor) ReadLine() (string, error) {
 		rows += (utf8.RuneCountInString(line) + len(prompt)) / width
 	}
 	_, _ = fmt.Fprintf(e.screen, "\x1b[%dA\x1b[J", rows)
-	return typed(line)
+	line, err = typed(line)
+	cut := e.overrun && len(line) > cookedLine
+	if e.overrun = false; cut {
+		return "", fmt.Errorf("%w, before the prompt shows; paste it again", tooLong(cookedLine))
+	}
+	return line, err
 }
 
 // typed returns the text that a line of the editor stands for.

@@ -8,8 +8,8 @@ import (
 	"kestrel.example/skein/internal/app/view"
 )
 
-// MeetingSpell is long enough to link to a member in reach, even on a poor network.
-const MeetingSpell = 3 * time.Second
+// meetingSpell is long enough to link to a member in reach, even on a poor network.
+const meetingSpell = 3 * time.Second
 
 // arrive gives a pipe a moment to catch up, so that its lines follow what the others have said and History
 // applies to what it fetched. If no member is in reach it goes on without.
@@ -19,7 +19,7 @@ func (r *Room) arrive(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Wait)
 	defer cancel()
-	meeting, stopMeeting := context.WithTimeout(ctx, MeetingSpell)
+	meeting, stopMeeting := context.WithTimeout(ctx, meetingSpell)
 	defer stopMeeting()
 	for s := range r.Channel.Watch(meeting) {
 		if len(s.Neighbours) > 0 {
@@ -36,20 +36,38 @@ func (r *Room) linger(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Wait)
 	defer cancel()
-	if r.sent || r.Channel.Status().Outbox > 0 {
+	if r.sent || r.Channel.Status().Owed > 0 {
 		r.awaitConfirmation(ctx)
 	}
-	if r.Interactive || r.Founded || r.Follow || r.sent && r.History >= 0 {
+	if r.Interactive || r.Follow {
 		return nil
 	}
-	return r.awaitHistory(ctx)
+	if !r.Founded && (!r.sent || r.History < 0) {
+		if err := r.awaitHistory(ctx); err != nil {
+			return err
+		}
+	}
+	return r.awaitMissing(ctx)
 }
 
-// awaitConfirmation waits until all that was sent is confirmed, or ctx ends.
+// awaitMissing waits until nothing is missing, and fails if ctx ends first.
+func (r *Room) awaitMissing(ctx context.Context) error {
+	for s := range r.Channel.Watch(ctx) {
+		if len(s.Missing) == 0 {
+			return nil
+		}
+	}
+	if len(r.Channel.Status().Missing) == 0 { // ctx may have ended before
+		return nil
+	}
+	return r.incomplete()
+}
+
+// awaitConfirmation waits until others have all lines and all moderation, or ctx ends.
 func (r *Room) awaitConfirmation(ctx context.Context) {
 	told := !r.Interactive
 	for s := range r.Channel.Watch(ctx) {
-		if s.Outbox == 0 {
+		if r.owed(s) == 0 {
 			return
 		}
 		if !told {
@@ -65,5 +83,9 @@ func (r *Room) awaitHistory(ctx context.Context) error {
 	if r.synced = r.synced || r.Channel.Sync(ctx) == nil; r.synced {
 		return nil
 	}
+	return r.incomplete()
+}
+
+func (r *Room) incomplete() error {
 	return fmt.Errorf("the history may be incomplete: %s", view.ChannelOf(r.Channel, r.Channel.Status()).Summary())
 }
