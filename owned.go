@@ -134,8 +134,17 @@ func (c *Channel) withPolicy(call func(*policy.State)) error {
 // Members returns up to limit members of an owned channel whose keys follow after, in order. The zero Key is the start.
 // The list may lack some until [Status.RecordsSynced].
 func (c *Channel) Members(after Key, limit int) ([]Member, error) {
+	return c.pageOf((*policy.State).Members, after, limit)
+}
+
+// Banned is [Channel.Members] for the keys that a ban or a revocation has shut out. Giving one a role lets it back in.
+func (c *Channel) Banned(after Key, limit int) ([]Member, error) {
+	return c.pageOf((*policy.State).Banned, after, limit)
+}
+
+func (c *Channel) pageOf(list func(*policy.State) []policy.Member, after Key, limit int) ([]Member, error) {
 	var members []policy.Member
-	err := c.withPolicy(func(s *policy.State) { members = s.Members() })
+	err := c.withPolicy(func(s *policy.State) { members = list(s) })
 	members = slices.DeleteFunc(members, func(m policy.Member) bool { return bytes.Compare(m.Key[:], after[:]) <= 0 })
 	return convert(members[:min(len(members), max(limit, 0))], publicMember), err
 }

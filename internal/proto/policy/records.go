@@ -167,11 +167,7 @@ func sorted(members []Member) []Member {
 
 // Members returns them in the order of their keys.
 func (s *State) Members() (members []Member) {
-	keys := slices.Collect(maps.Keys(s.about))
-	for j := range s.joins.all() {
-		keys = append(keys, j.subject)
-	}
-	for _, key := range keys {
+	for _, key := range s.subjects() {
 		if role, under := s.Role(key); role > record.None {
 			m := Member{Key: key, Role: role}
 			if grant := s.held[under]; grant.Kind == record.Invite {
@@ -181,6 +177,28 @@ func (s *State) Members() (members []Member) {
 		}
 	}
 	return slices.Compact(sorted(members))
+}
+
+// Banned returns the keys that were once admitted and have no role now, in order.
+func (s *State) Banned() (banned []Member) {
+	for _, key := range s.subjects() {
+		for range s.passes(key) {
+			if !s.Admits(key) {
+				banned = append(banned, Member{Key: key})
+			}
+			break
+		}
+	}
+	return slices.Compact(sorted(banned))
+}
+
+// subjects returns the keys that records are about, in no order, and some twice.
+func (s *State) subjects() []wire.Key {
+	keys := slices.Collect(maps.Keys(s.about))
+	for j := range s.joins.all() {
+		keys = append(keys, j.subject)
+	}
+	return keys
 }
 
 // Invites returns the keys of the invites that still admit, in order, with the roles that they give.
