@@ -34,7 +34,7 @@ func TestASpammerIsPurgedFromANodeThatIsBehind(t *testing.T) {
 		unseen := w.write(sam)
 		c.offline = true
 		run(t, c, moderate.RoleChange{Key: sam.key, Erase: true}, moderate.ErrPartial)
-		if c.Admits(sam.key) || !c.Redacted(seen) || c.Stands(unseen) || len(c.Members()) != 2 {
+		if c.Admits(sam.key) || !c.Redacted(seen) || c.Stands(unseen) || len(c.Members()) != 2 || len(c.Banned()) != 1 {
 			t.Errorf("%s has left the spammer or its posts, or made a member", who)
 		}
 	}

@@ -7,7 +7,8 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// PurgeMark in a Lower's list says that its signer wants the posts erased that it voids. It changes no verdict.
+// PurgeMark in a Lower's list says that its signer wants the posts erased that it voids. In a Grant's it says that the key
+// is the owner's spare, and no member. It changes no verdict.
 var PurgeMark = wire.PostID([]byte("skein/5 erase voided"))
 
 // Deputies are the keys that can sign for the owner with a moderator's rank.
@@ -36,7 +37,7 @@ func (g Signer) Restrain(key wire.Key, role record.Role, keep []wire.PostID) []r
 		return drafts
 	}
 	channel := g.deputies.Channel
-	appointment := record.Draft{Kind: record.Grant, Subject: g.deputies.Spare, Role: record.Moderator}
+	appointment := record.Draft{Kind: record.Grant, Subject: g.deputies.Spare, Role: record.Moderator, List: []record.ID{record.ID(PurgeMark)}}
 	dismissal := record.Draft{Kind: record.Lower, Subject: g.deputies.Spare}
 	drafts := Signer{state: g.state, rank: record.Moderator, Under: appointment.Sign(channel).ID}.Restrain(key, role, keep)
 	if len(drafts) == 0 {

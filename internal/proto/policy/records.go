@@ -182,8 +182,8 @@ func (s *State) Members() (members []Member) {
 // Banned returns the keys that were once admitted and have no role now, in order.
 func (s *State) Banned() (banned []Member) {
 	for _, key := range s.subjects() {
-		for range s.passes(key) {
-			if !s.Admits(key) {
+		for grant := range s.passes(key) {
+			if !s.Admits(key) && !grant.Lists(record.ID(PurgeMark)) {
 				banned = append(banned, Member{Key: key})
 			}
 			break
