@@ -27,8 +27,7 @@ The options below were weighed by argument, unless a run is named.
 
 ## What is left
 
-- Keepers stop naming a trimmed head that they never held, or never begin to. A visitor that lacks that branch is then told only once somebody cites it. `TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers` is expected to fail.
-  Naming such heads until they are cited would name some for good, since what cites them may be trimmed too. Every later newcomer would then wait for a search.
+- Keepers do not name a head that all its holders trimmed before any keeper had it. A visitor that lacks it is told only once somebody cites it, or when it links (seed 589 of `--brief`, simulated).
 - A keeper that passes an ID on one sibling's word, while the other holds it and is down, counts as ready before it has asked the other. It asks when their link comes up.
 - Old history that fills a hole enters the log last. Under a byte limit it can push out newer messages.
 - Older phones fill no holes on a visit, and older keepers name none.

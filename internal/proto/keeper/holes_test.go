@@ -9,7 +9,6 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/unmet"
 )
 
 func (m member) configure(change func(*engine.Settings)) {
@@ -256,7 +255,6 @@ func TestKeepersPassAGapThatHoldsUpOnlyAPackedCopy(t *testing.T) {
 	}
 }
 
-// Refilled keepers name a head that had expired only until their logs are higher.
 func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
@@ -280,6 +278,11 @@ func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
 	if w.run(2 * time.Minute); !bob.Had(second.ID) {
 		t.Fatal("Bob lacks the later messages")
 	}
-	missing := bob.Status().Missing
-	unmet.Bound(t, slices.Contains(missing, aside), "Bob misses %v, and should miss %v", missing, aside)
+	bob.giveUp(aside)
+	reply := wire.NewSolo(bob.ID(), cat.key, wire.Nonce{1}, []wire.ID{aside, second.ID}, []byte("a reply"))
+	keeper := w.keepers[0].Channel(bob.ID())
+	keeper.TakeFromSibling(wire.Key{}, [][]byte{reply.Raw})
+	if w.run(time.Second); !slices.Equal(keeper.StoredHeads(), []wire.ID{reply.ID}) {
+		t.Errorf("once it is cited, the heads are %v", keeper.StoredHeads())
+	}
 }

@@ -1,0 +1,55 @@
+package horizon
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/store"
+)
+
+// A keeper names the heads that had expired at its siblings when it refilled, until its log cites them. Otherwise a member that
+// has missed them would never be told. The settings' SideHeads lists the latest.
+
+// Expired reports whether retention has removed id, at this keeper or at a sibling.
+func (h *Horizon) Expired(id wire.ID, trims bool) bool {
+	return trims && h.Stance(id, true, func() bool { return false }) == frame.Forgot && !h.IsHole(id)
+}
+
+// StoredHeads returns the heads of the log on disk, with those of a keeper. Nothing can cite one that is as high as the log, so
+// that need not be listed.
+func (h *Horizon) StoredHeads(trims bool) []wire.ID {
+	heads := h.store.DurableHeads()
+	if !h.keeps() {
+		return heads
+	}
+	for _, id := range h.store.Gaps() {
+		if (id.Height >= h.store.Top() || slices.Contains(h.settings.SideHeads, id)) && h.Expired(id, trims) && !slices.Contains(heads, id) {
+			heads = slices.SortedFunc(slices.Values(append(slices.Clip(heads), id)), wire.ID.Compare)
+		}
+	}
+	return heads
+}
+
+// Amend has a change of the settings stored.
+type Amend func(change func(*folder.Settings))
+
+// TakeExpired gives up a head that has expired at a sibling.
+func (h *Horizon) TakeExpired(id wire.ID, amend Amend) {
+	h.store.Waive(store.Waiver{Gaps: []wire.ID{id}, LateUnder: id.Height + 1, Start: id.Height + 1})
+	if listed := h.settings.SideHeads; !slices.Contains(listed, id) {
+		amend(func(s *folder.Settings) {
+			s.SideHeads = slices.Concat(listed[max(0, len(listed)+1-history.MaxSideHeads):], []wire.ID{id})
+		})
+	}
+}
+
+// DropCited follows the delivery of a bundle.
+func (h *Horizon) DropCited(b *wire.Bundle, amend Amend) {
+	cited := func(id wire.ID) bool { return slices.Contains(b.Cites, id) }
+	if h.keeps() && slices.ContainsFunc(h.settings.SideHeads, cited) {
+		amend(func(s *folder.Settings) { s.SideHeads = slices.DeleteFunc(slices.Clone(s.SideHeads), cited) })
+	}
+}
