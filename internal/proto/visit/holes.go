@@ -105,6 +105,14 @@ func (v *Visitor) owesUnder(message wire.ID, named holes) bool {
 	return slices.ContainsFunc(v.owed, func(id wire.ID) bool { return id.Height < message.Height && among(named, id) })
 }
 
+// fillRefusal returns why the keepers refuse what the member's own message waits for, or 0.
+func (v *Visitor) fillRefusal() fleet.Refusal {
+	if v.fill == nil || v.deposit == nil || v.deposit.surplus {
+		return 0
+	}
+	return v.fill.refusal()
+}
+
 func (v *Visitor) stopFilling() {
 	v.endFill()
 	v.owed, v.filled = nil, nil
