@@ -26,7 +26,7 @@ type cut struct {
 // bytes that are still in that queue.
 func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	run, standing := l.queued.standing(l.jitter)
-	if standing <= l.tolerated() || !run.seenBy(l.quorum()) {
+	if standing <= l.tolerated() || !run.seenBy(l.quorum()) || run.readTogether() {
 		return 0, false
 	}
 	rate, floor := l.deliveryRate(run), leastQueued/standing.Seconds()

@@ -60,6 +60,14 @@ func (run samples) seenBy(neighbours int) bool {
 	return false
 }
 
+// readTogether reports whether the run's stamps reached their neighbour far closer together than they were sent. They have
+// then waited for a process that was frozen, or in a queue that has gone. A bottleneck spaces them out.
+func (run samples) readTogether() bool {
+	first, last := run[0], run[len(run)-1]
+	apart := last.Sent.Sub(first.Sent)
+	return apart >= uplinkTarget && !run.seenBy(2) && (apart+last.Queue-first.Queue).Abs() < apart/8
+}
+
 func (run samples) least() time.Duration {
 	return slices.MinFunc(run, func(a, b sample) int { return cmp.Compare(a.Queue, b.Queue) }).Queue
 }
