@@ -29,6 +29,9 @@ type GapWait struct {
 	Hindered time.Duration `json:"hindered,omitempty"`
 	// MissingSince is when it was first missing under a GiveUpAfter, in Unix milliseconds, or zero.
 	MissingSince int64 `json:"missing_since,omitempty"`
+	// Reported is true for a denied ID that is missing, and Unspread if its search found nobody who may have had it.
+	Reported bool `json:"reported,omitempty"`
+	Unspread bool `json:"unspread,omitempty"`
 }
 
 // Held is how long the unconfirmed messages from First to Last have waited for further receipts, so that runs which are

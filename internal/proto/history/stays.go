@@ -30,11 +30,23 @@ func (h *History) Seek(now mono.Time, denied []wire.ID) {
 		return
 	}
 	h.denied, h.lookAt = slices.Clone(denied), now
+	h.resumeReports(now)
 	if lowest := h.denied[:min(len(denied), maxStoredWaits)]; !slices.Equal(lowest, h.stored.Denied) {
 		h.stored.Denied = lowest
 		h.Waits = new(h.stored)
 	}
 	h.awaited = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(h.awaited, denied)), wire.ID.Compare))
+}
+
+// resumeReports lets the last run's reports of those stand. An app that is ended after each wake would otherwise see them
+// only in the wake's last moment.
+func (h *History) resumeReports(now mono.Time) {
+	for _, w := range slices.Clone(h.earlier) {
+		if at, open := h.find(w.ID); w.Reported && !open && contains(h.denied, w.ID) && h.absent(w.ID) {
+			g := &gap{id: w.ID, since: now, wait: h.waitOf(w.ID), missing: true, unheld: w.Unheld >= MissingAfter, unspread: w.Unspread}
+			h.list, h.reviewAt = slices.Insert(h.list, at, g), now
+		}
+	}
 }
 
 // stillDenied returns those of them that are absent.

@@ -139,11 +139,14 @@ func (h *History) storeWaits(now mono.Time) {
 	if len(h.denied) > 0 {
 		pause, least = min(pause, round+now.Sub(h.stay.since)/4), round
 	}
-	if now.Sub(h.storedAt) < pause && cutOff == h.stored.CutOff {
+	reported := func(g *gap) bool { return g.missing && contains(h.denied, g.id) }
+	news := cutOff != h.stored.CutOff || slices.ContainsFunc(h.list, func(g *gap) bool { return reported(g) && !g.wait.Reported })
+	if now.Sub(h.storedAt) < pause && !news {
 		return
 	}
 	next := folder.Waits{InVain: h.inVain, InVainFor: h.inVainFor, CutOff: cutOff, Denied: h.stored.Denied}
 	for _, g := range h.list {
+		g.wait.Reported, g.wait.Unspread = reported(g), reported(g) && g.unspread
 		w := g.wait
 		if g.missing && !g.unheld {
 			w.Hindered = unreachedAfter - crossing

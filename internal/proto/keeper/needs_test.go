@@ -242,6 +242,27 @@ func TestBriefWakesAddUpToASearch(t *testing.T) {
 	}
 }
 
+func TestAReportOutlastsAStartAndCostsEverFewerLinks(t *testing.T) {
+	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
+		ann, bob, _, news := w.pastRetention(engine.Settings{})
+		links := 0
+		for i := range 100 {
+			b := bob.wakeBriefly(cold)
+			if bob.phone.skew += 10 * time.Minute; i >= 30 && b.missing != 1 {
+				t.Fatalf("wake %d has no report", i)
+			} else if i >= 70 && b.linked {
+				links++
+			}
+		}
+		ann.wakeUp(false)
+		w.run(time.Minute)
+		bob.phone.skew += 3 * time.Hour
+		if b := bob.wakeBriefly(cold); links > 8 || b.missing > 0 || !bob.Had(news) {
+			t.Errorf("%d of the last 30 wakes link, and one beside the holder is %+v", links, b)
+		}
+	})
+}
+
 func TestAVisitorGetsALateMessageThatIsNoHead(t *testing.T) {
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.attached(1)
@@ -316,6 +337,22 @@ func TestKeepersSummonAnHeir(t *testing.T) {
 		w.run(5 * time.Minute)
 		if bob.wakeBriefly(cold); len(ann.phone.Channels()) > 0 {
 			t.Error("Ann still waits")
+		}
+	})
+}
+
+func TestALeaverThatOnlySyncsHandsOver(t *testing.T) {
+	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
+		ann := w.attached(1)
+		w.sleep(guestOf(ann, engine.Settings{}), ann)
+		id := ann.send("goodbye")
+		ann.Depart(w.now)
+		w.run(time.Second)
+		ann.wakeUp(cold)
+		waits := ann.SyncLeaver()
+		w.within(briefWake, "the Sync", func() bool { return !waits(w.now) })
+		if w.holders(1, id) < fleet.Quorum || len(ann.phone.Channels()) > 0 {
+			t.Error("it has ended first")
 		}
 	})
 }

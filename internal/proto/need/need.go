@@ -32,6 +32,8 @@ const (
 	Pin
 	// Move is a change of introducers that no neighbour is known to have.
 	Move
+	// Departure is the member's own, for which no call of Sync on its channel can wait.
+	Departure
 	kinds
 )
 
@@ -63,6 +65,7 @@ var rules = [kinds]rule{
 	Leaver:      {name: "leaver", lingers: true, rationed: true},
 	Pin:         {name: "pin", lingers: true},
 	Move:        {name: "move", lingers: true, once: true},
+	Departure:   {name: "departure", lingers: true},
 }
 
 // List holds a member's open needs. The zero value is empty.

@@ -98,6 +98,13 @@ func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool
 	return links
 }
 
+// Pursues is Review and Lingers for a planner that has only one need.
+func (p *Planner) Pursues(now mono.Time, kind Kind, subject uint64, trip time.Duration) bool {
+	var list List
+	list.About(kind, subject)
+	return p.Review(now, list, trip, false) && p.lingers
+}
+
 func (p *Planner) drawn(ration uint8) bool {
 	if ration > 0 && p.lot == 0 {
 		p.lot = p.config.Rand.Uint64() | 1
