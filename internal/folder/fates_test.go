@@ -26,6 +26,7 @@ var fates = map[string]string{
 	// These bind the folder for good. An event may only set one that is unset.
 	"CreateSum": "", "Dropped": "", "Expired": "", "FirstMark": "", "Follows": "", "GoneUnder": "",
 	"Holders": "", "StampSalt": "", "TagsOnly": "",
+	"Forks": "", "Unopened": "",
 	// These say which device it is.
 	"Branch": "D", "Device": "D", "EarlierScopes": "D", "KeyOnlyBefore": "D", "Line": "D", "Unstamped": "D",
 	"UnsureUntil": "D",
@@ -52,7 +53,7 @@ var events = map[string]func(*folder.Settings) error{
 		recovery.New(restorer{stored: &s.Membership}, &s.Membership, 0).Examine(1, recovery.Evidence{})
 		return nil
 	},
-	"D": func(s *folder.Settings) error { s.BecomeNewDevice(); return nil },
+	"D": func(s *folder.Settings) error { s.Unopened = false; s.BecomeNewDevice(); return nil },
 	"F": func(s *folder.Settings) error {
 		subscription := s.Fleet.Subscription // it would be offered to the keepers
 		s.Fleet.Subscription = nil

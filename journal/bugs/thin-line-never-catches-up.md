@@ -5,4 +5,5 @@
 - **Cause.** Six pages of up to 128 KB shared the line. A page counts only when it is whole, and a sleep ends the calls.
 - **Fix.** A member stores that its lowest page took over 750 ms. Its next wake fetches one page at a time, from 4 KB and doubling. Beginning so in every wake would have cost all other catch-ups five round trips. Deposits had the same fault, and have the same cure.
 - **Tests.** `TestBriefWakesOnAThinLineAddUp` and `TestBriefWakesOnAThinLineEmptyTheOutbox` fail without the fix. `thin_line_never_catches_up` passes, warm and cold (real).
-- **Cost.** Up to two writes of the settings in a slow catch-up. A wake must still be long enough for one message.
+- **Cost.** Up to two writes of the settings in a slow catch-up. A line that is only lossy is taken for thin too: 20 messages of 50 KB at 300 ms and 20% loss took 19 to 22 cold wakes of 2 s, in place of 11 to 17 (real, three runs each).
+- **Still open.** A wake must be long enough for one message, since part of one is never stored. `long_message_outlasts_every_wake` shows that.

@@ -66,6 +66,11 @@ func appendBusy(b []byte, visitor netip.AddrPort) []byte {
 	return wire.AppendAddr(append(b, pageBusy), visitor)
 }
 
+// findsNothing reports whether f only names IDs that the log lacks. To say so costs a busy keeper no more than to say that it is busy.
+func (f fetch) findsNothing(log Log) bool {
+	return f.empty() && !slices.ContainsFunc(f.named, func(id wire.ID) bool { return log.Bundle(id) != nil })
+}
+
 // serve appends an answer of about so many bytes, from a log that is whole up to a height.
 func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 	var p page

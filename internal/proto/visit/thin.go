@@ -47,9 +47,12 @@ func (v *Visitor) noteSlowPage(now mono.Time) {
 	}
 }
 
-// notePage takes one that has come. The line counts as thin until a usual page has been of use, or a pass has ended.
-func (v *Visitor) notePage(p *pull) {
+// notePage takes one that has come with so many bytes. The line counts as thin until a usual page has been of use, or a pass has ended.
+func (v *Visitor) notePage(p *pull, bytes int) {
 	v.proven = v.proven || v.small == 0 && p.from.Height <= v.reached()
+	if v.small > 0 && bytes > 4*v.small { // it was one long message, and so would the next ones be
+		v.small = bytes * 3 / 2
+	}
 	if v.small = unlessUsual(2 * v.small); v.proven || len(v.pulls)+len(v.spans) == 0 {
 		v.noteThin(func(t *folder.Thin) { t.Down = false })
 	}
