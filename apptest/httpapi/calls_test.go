@@ -54,7 +54,7 @@ func TestLeavingShowsUntilDiscarded(t *testing.T) {
 	ann.Say("unconfirmed")
 	c.want(204, "DELETE "+pathOf(ann), "")
 	c.want(404, "GET "+pathOf(ann), "")
-	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), fmt.Sprintf("[map[id:%v members:0 name:test outbox:1 replaced:0]]", ann.ID()))
+	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), fmt.Sprintf("[map[also_owed:0 id:%v members:0 name:test outbox:1 replaced:0]]", ann.ID()))
 	c.want(204, "DELETE "+pathOf(ann)+"?discard=true", "")
 	equal(t, fmt.Sprint(c.want(200, "GET /v1/node", "")["leaving"]), "[]")
 }
