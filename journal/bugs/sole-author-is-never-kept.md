@@ -5,4 +5,4 @@
 - **Cause.** Keepers waited for messages of two keys behind a gap.
 - **Fix.** A depositor disclaims what it has trimmed, skipped or given up. One word is enough.
 - **Tests.** `TestASoleAuthorThatHasTrimmedIsKeptInShortWakes` fails without the fix. `sole_author_is_never_kept` and `second_device_is_never_kept` pass (real).
-- **Cost.** None. An older phone gives its word only in a search, so it has to link first.
+- **Cost.** None.

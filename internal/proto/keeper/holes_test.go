@@ -286,3 +286,17 @@ func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
 		t.Errorf("once it is cited, the heads are %v", keeper.StoredHeads())
 	}
 }
+
+func TestAnAuthorIsToldIfAQuotaKeepsItFromFillingAHole(t *testing.T) {
+	w := newWorld(t)
+	bob, _ := skippedHole(w)
+	id := bob.send("anyone there?")
+	w.run(time.Second)
+	w.keepers[0].Channel(bob.ID()).TakeFromSibling(wire.Key{}, [][]byte{bob.Bundle(id).Raw})
+	w.run(time.Second)
+	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 })
+	bob.phone.Wake(w.now)
+	w.within(2*time.Second, "the refusal", func() bool { return bob.FleetRefusal() != nil })
+	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 0 })
+	w.within(time.Minute, "the keeping", func() bool { return bob.Kept(id) })
+}

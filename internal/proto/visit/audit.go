@@ -18,7 +18,9 @@ func Audit(now mono.Time, config Config, list *fleet.List, id wire.ID) *Errand {
 	return newErrand(now, config, list, &audit{id: id, until: now.Add(patience)})
 }
 
-func (a *audit) request(int) (kind, []byte) { return kindDeposit, slip{id: a.id}.append(nil) }
+func (a *audit) request(int) (kind, []byte) {
+	return kindDeposit, slip{id: a.id, explicit: true}.append(nil)
+}
 
 func (a *audit) read(seat int, answer *wire.Reader) progress {
 	a.lacks[seat] = !readReceipt(answer, nil).given()

@@ -16,11 +16,13 @@ type slip struct {
 	// holes is the digest of those that the keeper last named to the visitor.
 	holes       uint64
 	disclaimers []frame.Disclaimer
+	// explicit is true if those are all that the visitor has to disclaim, even if there are none.
+	explicit bool
 }
 
 func (s slip) append(bundles []*wire.Bundle) []byte {
 	b := appendBundles(binary.AppendUvarint(wire.AppendID(nil, s.id), uint64(s.wait/time.Millisecond)), bundles)
-	if s.holes == 0 && len(s.disclaimers) == 0 {
+	if s.holes == 0 && !s.explicit {
 		return b
 	}
 	return frame.AppendDisclaimers(binary.BigEndian.AppendUint64(b, s.holes), s.disclaimers)
@@ -29,7 +31,7 @@ func (s slip) append(bundles []*wire.Bundle) []byte {
 func readSlip(r *wire.Reader) (s slip, raws [][]byte) {
 	s.id, s.wait, raws = r.ID(), time.Duration(min(r.Uvarint(), uint64(longestPatience/time.Millisecond)))*time.Millisecond, readBundles(r)
 	if r.Len() > 0 {
-		s.holes, s.disclaimers = r.Uint64(), frame.ReadDisclaimers(r, maxNamed)
+		s.holes, s.disclaimers, s.explicit = r.Uint64(), frame.ReadDisclaimers(r, maxNamed), true
 	}
 	return s, raws
 }

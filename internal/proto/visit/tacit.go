@@ -1,0 +1,49 @@
+package visit
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// An older phone's slip has no room for disclaimers. But one that is told what a keeper lacks answers at once with all that it
+// holds of that. So an empty answer is its word.
+
+const (
+	// answerTime is how soon a deposit must follow a receipt to be its answer.
+	answerTime = 2 * time.Second
+	// maxAsked bounds the receipts that a desk remembers for that.
+	maxAsked = 16
+)
+
+// asked is a receipt that has named what a keeper lacks.
+type asked struct {
+	visitor wire.Key
+	message wire.ID
+	lacks   []wire.ID
+	at      mono.Time
+}
+
+func (d *Desk) noteAsked(a asked) {
+	d.asked = slices.DeleteFunc(d.asked, func(old asked) bool { return old.visitor == a.visitor || a.at.Sub(old.at) > answerTime })
+	if len(d.asked) < maxAsked {
+		d.asked = append(d.asked, a)
+	}
+}
+
+// tacitDisclaimers returns those of an older phone's deposit that has no bundle. It does not say why, so only history from
+// before the keeper's whole log is taken for trimmed.
+func (d *Desk) tacitDisclaimers(now mono.Time, visitor wire.Key, message wire.ID) (all []frame.Disclaimer) {
+	for _, a := range d.asked {
+		if a.visitor != visitor || a.message != message || now.Sub(a.at) > answerTime {
+			continue
+		}
+		for _, id := range a.lacks {
+			all = append(all, frame.Disclaimer{ID: id, Trimmed: d.shelf.Top() == 0, Unsure: true})
+		}
+	}
+	return all
+}
