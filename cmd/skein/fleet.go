@@ -95,11 +95,11 @@ func (c *fleetStatusCommand) ask(ctx context.Context, request []byte) ([]operato
 	if err != nil {
 		return nil, err
 	}
-	reports, err := operator.Ask(ctx, key, list.Keepers, request)
+	list, reports, err := operator.AskAll(ctx, key, list, request)
 	if err != nil {
 		return nil, err
 	}
-	return reports, c.print(operator.InForce(list, reports), reports)
+	return reports, c.print(list, reports)
 }
 
 func (c *fleetStatusCommand) print(list *fleet.List, reports []operator.Report) error {

@@ -62,6 +62,16 @@ func Ask(ctx context.Context, operator ed25519.PrivateKey, keepers []fleet.Keepe
 	return reports, ctx.Err()
 }
 
+// AskAll is Ask for the keepers of the list that is in force, which it also returns. The operator's own may be older.
+func AskAll(ctx context.Context, operator ed25519.PrivateKey, own *fleet.List, request []byte) (*fleet.List, []Report, error) {
+	reports, err := Ask(ctx, operator, own.Keepers, request)
+	list := InForce(own, reports)
+	if err == nil && list != own {
+		reports, err = Ask(ctx, operator, list.Keepers, request)
+	}
+	return list, reports, err
+}
+
 func (r Report) answered() bool { return r.Status != nil }
 
 // has reports whether the keeper goes by that very list. An old copy of the fleet's folder can sign another of its number.

@@ -39,7 +39,7 @@ func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next
 		return &OutdatedError{list}
 	}
 	if !slices.ContainsFunc(reports, Report.answered) {
-		return errSilence
+		return fmt.Errorf("%w: %w", ErrRisky, errSilence)
 	}
 	needed, sources := needs(present, next), map[int]bool{}
 	for _, seats := range next.Shards {
@@ -54,14 +54,22 @@ func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next
 		switch {
 		case !r.answered() && (needed[i] || source):
 			return fmt.Errorf("%w: no keeper of this fleet with the key %s answers at %v (a new one listens on port 7500 unless it has --listen)", ErrRisky, r.Key, r.Addr)
+		case r.answered() && r.Status.List == present.Number && !r.has(present):
+			return fmt.Errorf("%w: the keeper at %v has another list %d", ErrRisky, r.Addr, present.Number)
 		case source && (!r.has(present) || r.Status.Unfilled > 0):
 			return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
 		}
 	}
-	if heardShards(next, reports) == 0 {
+	if heardShards(next, reports) == 0 && !onlyMoves(present, next) {
 		return fmt.Errorf("%w: too few keepers answer to show that list %d is the latest", ErrRisky, present.Number)
 	}
 	return nil
+}
+
+// onlyMoves reports whether the next list just gives a keeper another address. The others may be silent then because
+// they have moved too.
+func onlyMoves(present, next *fleet.List) bool {
+	return next.Shards == present.Shards && len(next.Keepers) == len(present.Keepers) && !slices.Equal(next.Keepers, present.Keepers)
 }
 
 // needs returns the keepers to which the next list gives a seat or an address.
@@ -124,7 +132,7 @@ func unsettled(present, next *fleet.List, reports []Report) string {
 			return fmt.Sprintf("%v is handing on %d channels", r.Addr, s.Channels)
 		}
 	}
-	if unheard := fleet.Shards - heardShards(next, reports); unheard > 0 {
+	if unheard := fleet.Shards - heardShards(next, reports); unheard > 0 && !onlyMoves(present, next) {
 		return fmt.Sprintf("two keepers are silent in %d shards", unheard)
 	}
 	return ""

@@ -138,6 +138,29 @@ func TestAChangeThatOneKeeperHearsIsNotInEffect(t *testing.T) {
 	f.wantNoEffect(t, f.next(revoking("a")))
 }
 
+func TestAKeeperCanMoveWhileTheOthersAreSilent(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	Check(errors.Join(f.keepers[1].Close(), f.keepers[2].Close()))
+	before := *f.list
+	before.Keepers = append([]fleet.Keeper{{Key: f.list.Keepers[0].Key, Addr: newSite(t).Addr}}, f.list.Keepers[1:]...)
+	next := f.next(func(*fleet.List) {})
+	Check(CheckChange(Context(t), f.key, &before, next))
+	Check(Publish(Context(t), f.key, &before, next, func(string) {}))
+}
+
+func TestAnOldFolderAsksThePresentKeepers(t *testing.T) {
+	t.Parallel()
+	f, heir := startFleet(t), newSite(t)
+	heir.start(t, f.list)
+	next := f.next(func(l *fleet.List) { Check(l.Replace(l.Keepers[2].Key, heir.Keeper)) })
+	Check(Publish(Context(t), f.key, f.list, next, func(string) {}))
+	_, reports, err := AskAll(Context(t), f.key, f.list, seat.AcceptLossRequest())
+	if err != nil || reports[2].Addr != heir.Addr || !reports[2].answered() {
+		t.Errorf("%+v, %v", reports, err)
+	}
+}
+
 func TestAChangeWaitsForTheSeatsOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t)
