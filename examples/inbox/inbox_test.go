@@ -14,13 +14,16 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/httpapi"
+	"kestrel.example/skein/internal/app/page"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
 // serve starts a node with its API, as "skein node" does, and returns the function that stops both.
 func serve(t *testing.T, dir string) (node *skein.Node, stop func()) {
 	node = Open(t, dir, skein.Options{})
-	server := httptest.NewServer(httpapi.New(node, "sesame", slog.New(slog.DiscardHandler)))
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.Handler = page.NewGate(httpapi.New(node, "sesame", slog.New(slog.DiscardHandler)), "sesame", server.Listener.Addr())
+	server.Start()
 	Check(os.WriteFile(filepath.Join(dir, "token"), []byte("sesame"), 0o600))
 	Check(os.WriteFile(filepath.Join(dir, "url.new"), []byte(server.URL), 0o600))
 	Check(os.Rename(filepath.Join(dir, "url.new"), filepath.Join(dir, "url")))
