@@ -2,9 +2,10 @@
 """Usage: archive.py NODE_FOLDER CHANNEL_ID DATABASE
 
 Copies a channel into SQLite and answers each "ping" with "pong". Kill it, or the node, at any moment:
-each message is stored once, and each ping is answered once.
+each message is stored once, and each ping is answered once. In an owned channel it follows the moderators' bans and redactions.
 """
 import base64
+import hmac
 import http.client
 import json
 import sqlite3
@@ -12,37 +13,102 @@ import sys
 import time
 import urllib.error
 import urllib.request
+import uuid
 from pathlib import Path
 from typing import Any, Optional
 
 folder, channel, database = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
-direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the token
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the requests
 db = sqlite3.connect(database)
-db.execute("CREATE TABLE IF NOT EXISTS messages (position TEXT, id TEXT, author TEXT, payload BLOB)")
+db.executescript("""
+PRAGMA secure_delete = ON;
+CREATE TABLE IF NOT EXISTS messages (position TEXT, id TEXT, author TEXT, payload BLOB);
+CREATE INDEX IF NOT EXISTS ids ON messages (id);
+CREATE TABLE IF NOT EXISTS place (position TEXT);
+-- What it takes to judge a message of an owned channel again, whether or not it is stored.
+CREATE TABLE IF NOT EXISTS headers (id TEXT PRIMARY KEY, post TEXT, author TEXT, under TEXT);
+""")
+
+Json = dict[str, Any]
+
+
+def sign(key: str, text: str) -> str:
+    return hmac.new(key.encode(), text.encode(errors="replace"), "sha256").hexdigest()
+
+
+def credential(url: str) -> str:
+    """Has the listener prove that it is the node, and returns what stands for the token until that stops."""
+    key = sign((folder / "token").read_text(encoding="utf-8-sig").strip(), "key " + url.removeprefix("http://"))
+    nonce = uuid.uuid4()
+    try:
+        with DIRECT.open(f"{url}/page/hello?nonce={nonce}", timeout=10) as reply:
+            hello = json.loads(reply.read(512))
+        if hmac.compare_digest(hello["proof"], sign(key, f"proof {hello['run']} {nonce}")):
+            return sign(key, f"pass {hello['run']}")
+    except (urllib.error.HTTPError, ValueError, KeyError, TypeError):
+        pass
+    raise ConnectionError("the node is overloaded, or another program has its port")
 
 
 def request(path: str, headers: dict[str, str], body: Optional[bytes] = None) -> http.client.HTTPResponse:
-    url = f"{(folder / 'url').read_text()}/v1/channels/{channel}/{path}"
-    headers["Authorization"] = f"Bearer {(folder / 'token').read_text(encoding='utf-8-sig').strip()}"
+    url = (folder / "url").read_text()
+    headers["Authorization"] = f"Bearer {credential(url)}"
     # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
-    return direct.open(urllib.request.Request(url, body, headers), timeout=40)
+    return DIRECT.open(urllib.request.Request(f"{url}/v1/channels/{channel}/{path}", body, headers), timeout=40)
 
 
-def handle(message: dict[str, Any]) -> None:
-    if message.get("repeat") or message.get("void"):  # a second try of a send, or no member's message
+def fetch(message: str) -> Json:
+    with request(f"messages/{message}", {}) as reply:
+        return dict(json.load(reply))
+
+
+def note_header(message: Json) -> None:
+    if "under" in message:
+        db.execute("INSERT OR IGNORE INTO headers VALUES (:id, :post, :author, :under)", message)
+
+
+def store(message: Json) -> None:
+    note_header(message)
+    if "position" not in message or any(message.get(mark) for mark in ("repeat", "void", "erased")):
         return
     payload = base64.b64decode(message["payload"])
     if payload == b"ping":
-        # A crash after this line sends it again, and the key makes that harmless.
-        request("messages", {"Idempotency-Key": f"pong {message['post']}"}, b"pong").close()
+        try:  # A crash after this sends it again, and the key makes that harmless.
+            request("messages", {"Idempotency-Key": f"pong {message['post']}"}, b"pong").close()
+        except urllib.error.HTTPError as error:
+            if error.code != 403:
+                raise
+            print("no pong, since this node may not write", file=sys.stderr)
+    db.execute("INSERT INTO messages VALUES (?, ?, ?, ?)", (message["position"], message["id"], message["author"], payload))
+
+
+def apply(change: Json) -> None:
+    """Deletes what a moderator has erased or made void, even if the node has trimmed it, and stores what has come to stand."""
+    for message, in db.execute("SELECT id FROM messages EXCEPT SELECT id FROM headers").fetchall():  # from an earlier version
+        note_header(fetch(message))
+    names = {*change["keys"], *change["posts"]}
+    for message, post, author, under in [row for row in db.execute("SELECT * FROM headers ORDER BY rowid") if names.intersection(row)]:
+        with request("verdicts", {}, json.dumps({"messages": [{"post": post, "author": author, "under": under}]}).encode()) as reply:
+            verdict, = json.load(reply)["verdicts"]
+        if verdict["void"] or verdict["erased"]:
+            db.execute("DELETE FROM messages WHERE id = ?", (message,))
+        elif not db.execute("SELECT 1 FROM messages WHERE id = ?", (message,)).fetchone():
+            store(fetch(message))
+
+
+def handle(entry: Json) -> None:
     with db:  # The effect and the position are one transaction.
-        row = (message["position"], message["id"], message["author"], payload)
-        db.execute("INSERT INTO messages VALUES (?, ?, ?, ?)", row)
-    print(message["id"], flush=True)
+        if "change" in entry:
+            apply(entry["change"])
+        else:
+            store(entry)
+        db.execute("REPLACE INTO place (rowid, position) VALUES (1, ?)", (entry["position"],))
+    if "id" in entry:
+        print(entry["id"], flush=True)
 
 
 def follow() -> None:
-    last = db.execute("SELECT position FROM messages ORDER BY rowid DESC LIMIT 1").fetchone()
+    last = db.execute("SELECT position FROM place").fetchone() or db.execute("SELECT position FROM messages ORDER BY rowid DESC").fetchone()
     with request("stream", {"Last-Event-ID": last[0] if last else ""}) as stream:
         for line in stream:
             if line.startswith(b"event: error"):

@@ -8,8 +8,10 @@
 
 Kill it or the node at any moment: each message is stored and counted once, and each draft is sent once.
 If the node's folder is wiped or restored, it reads the channels again and passes over what it has.
+In an owned channel it follows the moderators' bans and redactions.
 """
 import base64
+import hmac
 import http.client
 import json
 import sqlite3
@@ -24,9 +26,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the token
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))  # a proxy must not see the requests
 SCHEMA = """
 PRAGMA journal_mode = WAL;
+PRAGMA secure_delete = ON;
 -- position is where to read on from. gap is 1 if retention removed messages before they were read.
 CREATE TABLE IF NOT EXISTS channels (id TEXT PRIMARY KEY, position TEXT NOT NULL, gap INTEGER NOT NULL DEFAULT 0);
 CREATE TABLE IF NOT EXISTS messages (
@@ -35,15 +38,39 @@ CREATE TABLE IF NOT EXISTS messages (
 CREATE INDEX IF NOT EXISTS unread ON messages (channel) WHERE unread;
 -- A send may reach the log twice, under two IDs. Its post is the same.
 CREATE TABLE IF NOT EXISTS posts (channel TEXT NOT NULL, post TEXT NOT NULL, PRIMARY KEY (channel, post));
--- key is random, since a row's number comes again once the row is deleted.
+-- What it takes to judge a message of an owned channel again, whether or not it is shown.
+CREATE TABLE IF NOT EXISTS headers (
+    channel TEXT NOT NULL, id TEXT NOT NULL, post TEXT NOT NULL, author TEXT NOT NULL, under TEXT NOT NULL, PRIMARY KEY (channel, id));
+CREATE INDEX IF NOT EXISTS tries ON headers (channel, post);
+-- key is random, since a row's number comes again once the row is deleted. A void message returns under its post, as refused.
 CREATE TABLE IF NOT EXISTS drafts (
     key TEXT PRIMARY KEY, channel TEXT NOT NULL, payload BLOB NOT NULL, answers TEXT NOT NULL, refusal TEXT);
 """
 RETRY_SECONDS = 0.2
 # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
 SILENCE_SECONDS = 40
+JUDGED_AT_ONCE = 1000  # a request holds 1 MiB
+ERASED, UNSUPPORTED = b"(removed by a moderator)", b"(needs a later version of Skein)"
 
 Json = dict[str, Any]
+
+
+def sign(key: str, text: str) -> str:
+    return hmac.new(key.encode(), text.encode(errors="replace"), "sha256").hexdigest()
+
+
+def credential(folder: Path, url: str) -> str:
+    """Has the listener prove that it is the node, and returns what stands for the token until that stops."""
+    key = sign((folder / "token").read_text(encoding="utf-8-sig").strip(), "key " + url.removeprefix("http://"))
+    nonce = uuid.uuid4()
+    try:
+        with DIRECT.open(f"{url}/page/hello?nonce={nonce}", timeout=10) as reply:
+            hello = json.loads(reply.read(512))
+        if hmac.compare_digest(hello["proof"], sign(key, f"proof {hello['run']} {nonce}")):
+            return sign(key, f"pass {hello['run']}")
+    except (urllib.error.HTTPError, ValueError, KeyError, TypeError):
+        pass
+    raise ConnectionError("the node is overloaded, or another program has its port")
 
 
 class Inbox:
@@ -56,8 +83,9 @@ class Inbox:
         self.reasons: dict[str, str] = {}  # by key, why a draft last had to wait
 
     def request(self, path: str, body: bytes | None = None, key: str = "") -> http.client.HTTPResponse:
-        headers = {"Authorization": "Bearer " + (self.folder / "token").read_text(encoding="utf-8-sig").strip(), "Idempotency-Key": key}
-        request = urllib.request.Request((self.folder / "url").read_text() + path, body, headers)
+        url = (self.folder / "url").read_text()
+        headers = {"Authorization": "Bearer " + credential(self.folder, url), "Idempotency-Key": key}
+        request = urllib.request.Request(url + path, body, headers)
         response: http.client.HTTPResponse = DIRECT.open(request, timeout=SILENCE_SECONDS)
         return response
 
@@ -76,16 +104,72 @@ class Inbox:
                 elif not self.recover(event):
                     return
 
-    def store(self, message: Json, me: str) -> None:
-        channel, author = message["channel"], message["author"]
-        payload = b"(needs a later version of Skein)" if message.get("unsupported") else base64.b64decode(message["payload"])
-        row = (channel, message["id"], author, message.get("arrived"), payload, author != me)
+    def store(self, entry: Json, me: str) -> None:
+        channel = entry["channel"]
         with self.db:  # The message, its unread mark and the position are one transaction.
-            shown = not (message.get("repeat") or message.get("void"))
-            if shown and self.db.execute("INSERT OR IGNORE INTO posts VALUES (?, ?)", (channel, message["post"])).rowcount:
-                self.db.execute("INSERT OR IGNORE INTO messages VALUES (NULL, ?, ?, ?, ?, ?, ?)", row)
-            self.move(channel, message["position"])
-        print(channel, message["id"], flush=True)
+            for message in self.judge(channel, entry["change"]) if "change" in entry else [entry]:
+                self.put(channel, message, me)
+            self.move(channel, entry["position"])
+        if "id" in entry:
+            print(channel, entry["id"], flush=True)
+
+    def put(self, channel: str, message: Json, me: str) -> None:
+        """Makes the inbox agree with a message's marks."""
+        self.note_header(channel, message)
+        post = (channel, message["post"])
+        if message.get("erased"):
+            self.db.execute("DELETE FROM drafts WHERE channel = ? AND key = ?", post)
+            self.db.execute(
+                "UPDATE messages SET payload = ?, unread = 0 WHERE (channel, id) IN (SELECT channel, id FROM headers WHERE channel = ? AND post = ?)",
+                (ERASED, *post))
+        if message.get("void") and self.db.execute("DELETE FROM messages WHERE channel = ? AND id = ?", (channel, message["id"])).rowcount:
+            self.db.execute("DELETE FROM posts WHERE channel = ? AND post = ?", post)
+        if self.db.execute("SELECT 1 FROM posts WHERE channel = ? AND post = ?", post).fetchone():
+            return
+        if not message.get("void"):
+            self.add(channel, message, me)
+        elif message["author"] == me and (text := base64.b64decode(self.fetch(channel, message["id"]).get("payload", ""))):
+            if self.db.execute("INSERT OR IGNORE INTO drafts VALUES (?, ?, ?, '', 'void')", (message["post"], channel, text)).rowcount:
+                print("a mute or ban has made your message void:", text, file=sys.stderr)
+
+    def add(self, channel: str, message: Json, me: str) -> None:
+        """Stores a post that the inbox lacks."""
+        if message.get("repeat") or "payload" not in message:  # its first try was trimmed unread, or it was void until now
+            message = self.fetch(channel, message["id"])
+            if "post" not in message or message.get("void"):
+                return
+        payload = ERASED if message.get("erased") else UNSUPPORTED if message.get("unsupported") else base64.b64decode(message["payload"])
+        unread = message["author"] != me and not message.get("erased")
+        self.db.execute("DELETE FROM drafts WHERE channel = ? AND key = ?", (channel, message["post"]))
+        self.db.execute("INSERT INTO posts VALUES (?, ?)", (channel, message["post"]))
+        self.db.execute(
+            "INSERT OR IGNORE INTO messages VALUES (NULL, ?, ?, ?, ?, ?, ?)",
+            (channel, message["id"], message["author"], message.get("arrived"), payload, unread))
+
+    def fetch(self, channel: str, message: str) -> Json:
+        with self.request(f"/v1/channels/{channel}/messages/{message}") as reply:
+            return dict(json.load(reply))
+
+    def note_header(self, channel: str, message: Json) -> None:
+        if "under" in message:
+            self.db.execute("INSERT OR IGNORE INTO headers VALUES (:channel, :id, :post, :author, :under)", message | {"channel": channel})
+
+    def judge(self, channel: str, change: Json) -> list[Json]:
+        """Returns the messages that a change names with their present marks, the void ones first. The node may have trimmed them."""
+        unnoted = "SELECT id FROM messages WHERE channel = :c EXCEPT SELECT id FROM headers WHERE channel = :c"  # by an earlier version
+        for message, in self.db.execute(unnoted, {"c": channel}).fetchall():
+            self.note_header(channel, self.fetch(channel, message))
+        named = self.db.execute(
+            """SELECT id, post, author, under FROM headers WHERE channel = ?
+               AND (author IN (SELECT value FROM json_each(?)) OR post IN (SELECT value FROM json_each(?))) ORDER BY rowid""",
+            (channel, json.dumps(change["keys"]), json.dumps(change["posts"])))
+        judged: list[Json] = []
+        while rows := named.fetchmany(JUDGED_AT_ONCE):
+            headers = [{"post": post, "author": author, "under": under} for _, post, author, under in rows]
+            with self.request(f"/v1/channels/{channel}/verdicts", json.dumps({"messages": headers}).encode()) as reply:
+                verdicts = json.load(reply)["verdicts"]
+            judged += [{"id": row[0]} | header | verdict for row, header, verdict in zip(rows, headers, verdicts) if not verdict["unknown"]]
+        return sorted(judged, key=lambda message: not message["void"])
 
     def move(self, channel: str, position: str) -> None:
         self.db.execute(
