@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -96,12 +97,12 @@ func (s *Subscription) deliver(batches iter.Seq2[[]skein.Message, error], onMess
 	}
 }
 
-// Follow passes the listener all that follows a position, and then all that arrives.
+// Follow passes the listener all that follows a position, and then all that arrives. An empty position is the start.
 func (c *Channel) Follow(position string, listener Listener) (*Subscription, error) {
 	if listener == nil {
 		return nil, null("listener")
 	}
-	after, err := view.ParsePosition(position)
+	after, err := view.ParsePosition(cmp.Or(position, c.Start()))
 	if err != nil {
 		return nil, coded(err)
 	}

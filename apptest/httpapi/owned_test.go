@@ -53,4 +53,27 @@ func TestModeration(t *testing.T) {
 	Eventually(t, "the link's end", func() bool { return c.want(200, "GET "+path, "")["synced"] == false })
 	equal(t, c.want(409, member, `{"role": "none"}`)["code"], "partial")
 	c.want(204, member, `{"role": "none", "keep": []}`)
+	equal(t, fmt.Sprint(c.want(200, "GET "+path+"/members?banned=true", "")["members"]), fmt.Sprintf("[map[key:%v role:none]]", bob.Node.Key()))
+}
+
+func TestAnAuthorGetsItsVoidMessageAndItsInvitesRole(t *testing.T) {
+	t.Parallel()
+	ctx, mod := Context(t), FoundOwned(t)
+	bob := Join(t, mod.Invite())
+	c, path, id := serve(t, bob.Node), pathOf(bob), bob.Say("draft")
+	Check(mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Reader, skein.Drop(mod.Hear(1)[0].Post), skein.Keep()))
+	Eventually(t, "the mute", func() bool { return bob.State(id) == skein.Void })
+	void := c.want(200, fmt.Sprint("GET ", path, "/messages/", id), "")
+	equal(t, fmt.Sprint(void["state"], " ", void["payload"]), "void ZHJhZnQ=")
+	equal(t, c.want(200, "GET "+path+"/invite", "")["role"], "writer")
+}
+
+func TestBodiesThatWouldBeMisreadAreRefused(t *testing.T) {
+	t.Parallel()
+	mod := FoundOwned(t)
+	mod.Say("hello")
+	c, path, m := serve(t, mod.Node), pathOf(mod), mod.Hear(1)[0]
+	c.want(400, "POST "+path+"/verdicts", "{}")
+	c.want(400, "POST "+path+"/verdicts", fmt.Sprintf(`{"messages": [{"post": "%v", "author": "%v"}]}`, m.Post, m.Author))
+	c.want(400, "DELETE "+path, `{"discard": true}`)
 }

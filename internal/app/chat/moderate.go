@@ -16,7 +16,7 @@ import (
 const (
 	ownedHelp = "/members lists them and the invites, /invite ROLE makes one, /revoke KEY closes it, /role KEY ROLE sets a role, " +
 		"/ban KEY bans, /purge KEY also erases all their messages, /remove TEXT erases the message with that text. The first digits of a KEY do"
-	// searched is among how many of the latest messages /remove looks, and /role for a banned key.
+	// searched is among how many of the latest messages /remove looks.
 	searched = 1000
 	// maxHidden is how many void messages are shown if they come to stand: as many as one ban can keep.
 	maxHidden = 50_000
@@ -103,22 +103,15 @@ func (r *Room) invite(ctx context.Context, name string) error {
 	return err
 }
 
-func (r *Room) members() ([]skein.Member, error) { return r.Channel.Members(skein.Key{}, math.MaxInt) }
-
-// people returns the members, and the authors of the latest messages, who may be banned.
+// people returns the members, and the keys that are banned.
 func (r *Room) people() ([]skein.Member, error) {
-	people, err := r.members()
-	latest, _ := r.Channel.Latest(searched) // without them the whole key still does
-	for _, m := range latest {
-		if m.Change == nil && !slices.ContainsFunc(people, func(p skein.Member) bool { return p.Key == m.Author }) {
-			people = append(people, skein.Member{Key: m.Author})
-		}
-	}
-	return people, err
+	members, err := r.Channel.Members(skein.Key{}, math.MaxInt)
+	banned, _ := r.Channel.Banned(skein.Key{}, math.MaxInt) // it fails for the same reasons
+	return append(members, banned...), err
 }
 
 func (r *Room) listMembers(context.Context, string) error {
-	members, err := r.members()
+	members, err := r.people()
 	invites, _ := r.Channel.Invites() // it fails for the same reasons
 	for _, m := range members {
 		r.Note("%v %v", m.Key, m.Role)

@@ -109,6 +109,11 @@ func (s *server) leave(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if r.ContentLength > 0 { // such as {"discard": true}, which must not pass for a plain leave
+		if err := decode(w, r, &struct{}{}); err != nil {
+			return err
+		}
+	}
 	discard, err := strconv.ParseBool(cmp.Or(query.Get("discard"), "false"))
 	if err != nil {
 		return fmt.Errorf("%w: discard is %q, not true or false", view.ErrBadRequest, query.Get("discard"))
@@ -136,5 +141,13 @@ func getInvite(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, http.StatusOK, map[string]string{"invite": invite})
+	body := map[string]any{"invite": invite}
+	parsed, _ := skein.ParseInvite(invite) // it has just been made
+	invites, _ := c.Invites()              // an open channel has none
+	for _, listed := range invites {
+		if listed.Key == parsed.Key() {
+			body["role"] = listed.Role
+		}
+	}
+	return reply(w, http.StatusOK, body)
 }

@@ -31,7 +31,7 @@ func parseKey(text string) (key skein.Key, err error) {
 var errNoRole = fmt.Errorf("%w: the body names no role", view.ErrBadRequest)
 
 func listMembers(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
-	query, err := parameters(r, "after", "limit")
+	query, err := parameters(r, "after", "limit", "banned")
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,13 @@ func listMembers(w http.ResponseWriter, r *http.Request, c *skein.Channel) error
 	if err != nil {
 		return err
 	}
-	members, err := c.Members(after, limit)
+	list := c.Members
+	if banned, err := asks(r, "banned", "true"); err != nil {
+		return err
+	} else if banned {
+		list = c.Banned
+	}
+	members, err := list(after, limit)
 	if err != nil {
 		return err
 	}
@@ -153,10 +159,13 @@ func judge(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	if err := decode(w, r, &body); err != nil {
 		return err
 	}
-	verdicts := []skein.Verdict{}
+	if body.Messages == nil {
+		return fmt.Errorf("%w: the body has no messages", view.ErrBadRequest)
+	}
+	verdicts, owned := []skein.Verdict{}, c.Status().Owner != skein.Key{}
 	for _, m := range body.Messages {
-		if m.Post == (skein.PostID{}) {
-			return fmt.Errorf("%w: a message has no post", view.ErrBadRequest)
+		if m.Post == (skein.PostID{}) || m.Author == (skein.Key{}) || owned && m.Under == (skein.Grant{}) {
+			return fmt.Errorf("%w: each message needs its post, author and under", view.ErrBadRequest)
 		}
 		verdict, err := c.Judge(skein.Message{Post: m.Post, Author: m.Author, Under: m.Under})
 		if err != nil {

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,13 +99,18 @@ func Within(ctx context.Context, wait time.Duration, call func(context.Context) 
 // Invite returns the text with which others join c.
 func Invite(c *skein.Channel) (string, error) {
 	inv, err := liveInvite(c)
-	if err != nil {
+	if err := cmp.Or(Ended(c), err); err != nil {
 		return "", err
 	}
-	if inv.Check() != nil { // a channel that has ended gives the zero Invite
-		return "", skein.ErrClosed
-	}
 	return inv.String(), nil
+}
+
+// Ended fails after Leave or Close. The Go API's getters give zero values then, which are no answers.
+func Ended(c *skein.Channel) error {
+	if _, err := c.Message(skein.ID{}); errors.Is(err, skein.ErrLeft) || errors.Is(err, skein.ErrClosed) {
+		return err
+	}
+	return nil
 }
 
 // State returns the state of the message with that ID, once it is confirmed or wait has passed.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -26,6 +27,7 @@ var kinds = []struct {
 	code string
 }{
 	{hosts.ErrSyntax, "bad_request"},
+	{fallback.ErrBadProxy, "bad_request"},
 	{skein.ErrBadInvite, "bad_invite"},
 	{skein.ErrNotAdmitted, "not_admitted"},
 	{skein.ErrBadFleet, "bad_fleet"},
