@@ -2,6 +2,7 @@ package browser
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein"
@@ -28,4 +29,94 @@ func TestAnOpenListOfMembersShowsANewcomer(t *testing.T) {
 	b.click("#members")
 	b.shows("#invite-list .role", "writer")
 	b.shows(listed(Join(t, invite), ".role"), "writer")
+}
+
+func TestTheBanOfASilentMemberCanBeUndone(t *testing.T) {
+	t.Parallel()
+	b, invite := moderatorsTab(t)
+	bob := Join(t, invite)
+	for _, role := range []skein.Role{skein.None, skein.Writer} {
+		b.click("#members")
+		b.click(listed(bob, "button"))
+		b.setRole(role.String())
+		Eventually(t, "the role", func() bool { return bob.Status().Role == role })
+	}
+}
+
+func TestChangingARoleStartsAtThePresentOne(t *testing.T) {
+	t.Parallel()
+	b, invite := moderatorsTab(t)
+	bob := Join(t, invite)
+	b.click("#members")
+	b.click(listed(bob, "button"))
+	equal(t, b.texts("#role-dialog select"), "writer")
+	b.write("#role-dialog [name=ownerKey]", fmt.Sprintf("%x\r", OwnerKey.Seed()))
+	b.click("#members")
+	b.shows(listed(bob, ".role"), "writer")
+}
+
+func TestEnterAfterAPastedKeyAsksForItsRole(t *testing.T) {
+	t.Parallel()
+	b, _ := moderatorsTab(t)
+	b.click("#members")
+	b.shows("#invite-list .role", "writer")
+	b.write("#members-dialog [name=key]", strings.Repeat("AB", 32)+" \r")
+	b.shows("#role-dialog h2", "ababab")
+	equal(t, eval[string](b, `document.querySelector("#role-dialog select").value`), "")
+}
+
+func TestAnInviteSaysWhatItGivesWhateverTheUsersRole(t *testing.T) {
+	t.Parallel()
+	ctx, mod := Context(t), FoundOwned(t)
+	for _, test := range []struct {
+		gives, has skein.Role
+		says       string
+	}{{skein.Writer, skein.Reader, "read and write the"}, {skein.Reader, skein.Writer, "read the"}} {
+		n := startNode(t)
+		n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, Must(mod.Admin().Invite(ctx, test.gives))))
+		b := openTab(t, n.link())
+		b.shows("#state", "up to date")
+		Check(mod.Admin().SetRole(ctx, n.key(), test.has, skein.Keep()))
+		b.shows(fmt.Sprintf("[data-role=%v] #invite", test.has), "Invite")
+		b.click("#invite")
+		b.invite("")
+		equal(t, b.texts("#invite-right"), "Whoever has this can "+test.says+" channel.")
+	}
+}
+
+func (n *node) key() (key skein.Key) {
+	Check(key.UnmarshalText([]byte(n.call("GET /v1/node", "")["key"].(string))))
+	return key
+}
+
+func TestTheOwnerRemovesAModeratorsMessage(t *testing.T) {
+	t.Parallel()
+	b, invite := moderatorsTab(t)
+	bob := Join(t, invite)
+	Check(bob.Sync(Context(t)))
+	Check(bob.AsOwner(OwnerKey).SetRole(Context(t), bob.Node.Key(), skein.Moderator))
+	bob.Say(post("Bob", "rude"))
+	b.click("#log .remove")
+	b.click("#remove-dialog .primary")
+	b.shows("#remove-dialog output", "owner")
+	b.write("#remove-dialog [name=ownerKey]", fmt.Sprintf("%x\r", OwnerKey.Seed()))
+	b.shows("#log p", "has removed")
+}
+
+func TestAModeratorsButtonsCoverNothingOnAPhoneAndBanOnlyOthers(t *testing.T) {
+	t.Parallel()
+	b, invite := moderatorsTab(t)
+	b.say("mine")
+	Join(t, invite).Say(post("Bartholomew Featherstonehaugh", "a line that is long enough to fill the width"))
+	b.shows("#log p", "width")
+	b.shows("#log p", "mine")
+	b.phone()
+	b.picture("moderators-phone")
+	if eval[bool](b, `[...document.querySelectorAll("#log article")].some((row) => [...row.querySelectorAll(".heading > *, p")].some((part) => {
+		const [a, b] = [part, row.querySelector(".actions")].map((e) => e.getBoundingClientRect());
+		return a.right > b.left && a.left < b.right && a.bottom > b.top && a.top < b.bottom;
+	}))`) {
+		t.Error("the buttons cover a part of a message")
+	}
+	equal(t, b.texts("#log .ban"), "Ban")
 }

@@ -9,17 +9,20 @@ import { explain } from "./errors.js";
 import { drafts, read, unsent } from "./kept.js";
 import { listen } from "./live.js";
 import { startMembers } from "./members.js";
+import { requote } from "./quotes.js";
 import { Room } from "./room.js";
-import { unsentRow } from "./rows.js";
+import { unsentRow, voidRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
 import { began } from "./typing.js";
 import { placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
+import { dismiss, judgeWritten, voided } from "./voided.js";
 
 const REFRESH_MS = 1000; // at the latest; an event brings a refresh on sooner
 const REST_MS = 50; // the least pause between two
 const OVERDUE_MS = 2000; // a node that takes longer counts as not answering
 const CHECK_MS = 5000; // how often the node is made to test that the open channel is up to date
+const REVIEW_MS = 1000; // how often what the browser keeps of owned channels is checked against their verdicts
 
 let node;
 let channels = [];
@@ -49,6 +52,7 @@ const byName = (a, b) => nameOf(a).localeCompare(nameOf(b), [], { numeric: true 
 function showChannels() {
   const unreadIn = unreadCounter();
   const refused = new Set(waiting().filter((message) => message.refused).map(({ channel }) => channel));
+  for (const { id } of channels) if (voided(id).length > 0) refused.add(id);
   const rows = channels.map((c) => ({ id: c.id, name: nameOf(c), state: stateOf(c, !problem)[0], open: c.id === room?.id, unread: unreadIn(c) }));
   // The buttons outlive their counts, so that a busy channel does not take a click or the focus away.
   list($("channels"), rows.map(({ id, name }) => ({ id, name })), ({ id, name }) =>
@@ -85,6 +89,13 @@ function show() {
   updateDialogs(node, channels);
   if (!channel) return;
   showStatus(channel, room.names, !problem);
+  const voids = voided(channel.id);
+  const forget = (...messages) => {
+    dismiss(channel.id, messages);
+    show();
+  };
+  list($("voided"), voids, (message) => voidRow(node.key, message.post, () => forget(message)));
+  Object.assign($("discard-voided"), { hidden: voids.length < 2, onclick: () => forget(...voids) });
   list($("unsent"), waiting().filter((message) => message.channel === channel.id), (message) => unsentRow(message, show));
 }
 
@@ -135,6 +146,12 @@ setInterval(() => {
   if (!document.hidden && !problem && current()?.synced) call("POST", `/channels/${room.id}/sync?wait=1`).catch(console.debug);
 }, CHECK_MS);
 
+async function review() {
+  if (node && !problem) await Promise.all([requote(channels), judgeWritten(channels)]).then(show).catch(console.debug);
+  setTimeout(review, REVIEW_MS);
+}
+review();
+
 startComposer(() => node.key, () => {
   changed();
   room.showSent();
@@ -160,7 +177,7 @@ $("later").onclick = () => room.showLater();
 $("below").onclick = () => room.showLatest();
 $("scroller").onscroll = () => room?.scrolled();
 const sizes = new ResizeObserver(() => room?.resized());
-for (const id of ["scroller", "unsent"]) sizes.observe($(id));
+for (const id of ["scroller", "voided", "unsent"]) sizes.observe($(id));
 addEventListener("storage", show);
 document.onvisibilitychange = () => wake();
 

@@ -45,15 +45,7 @@ export function answer(id = "", quote = "") {
   $("text").focus();
 }
 
-/** Returns the ID of the message that the draft answers, or "". */
-export const answered = () => draft?.answers ?? "";
-
-/** Replaces the draft's quotation of a message, so that no copy is left of a text that a moderator has removed. */
-export function requote(id, quote) {
-  if (answered() === id && draft.quote !== quote) edit({ quote });
-}
-
-/** Brings a message that the node refused back into the composer. */
+/** Brings a message that was refused, or is void, back into the composer. */
 export function rewrite(message) {
   const { answers, quote } = message.answers ? message : draft;
   edit({ text: [message.text, draft.text].filter(Boolean).join("\n"), answers, quote });
@@ -69,7 +61,7 @@ function typed() {
 }
 
 /** Shows the name and the draft as they are stored, since another tab may have changed them. */
-function restore() {
+export function restore() {
   if ($("name").value !== (localStorage.name ?? "")) $("name").value = localStorage.name ?? "";
   if (draft) show(stored(draft));
 }

@@ -5,6 +5,7 @@ import { call } from "./api.js";
 import { $, isolated, legible, list, nameOf, plural, say } from "./dom.js";
 import { explain, notify } from "./errors.js";
 import { waiting } from "./sender.js";
+import { voided } from "./voided.js";
 
 /** The open dialog: {id, subject, abort, asked}. asked is true while the node has a request whose outcome is unknown. */
 let shown;
@@ -84,7 +85,9 @@ function describe(subject) {
   }
   if (shown.id !== "leave-dialog") return;
   const unsaved = waiting().filter(({ channel }) => channel === subject.id).length;
-  say("leave-outbox", subject.outbox === 0 ? "All that you have sent is confirmed."
+  const voids = voided(subject.id).length;
+  say("leave-void", voids > 0 && `Not sent, or withdrawn, because of a mute or ban: ${plural(voids, "message")}. Leaving deletes the text.`);
+  say("leave-outbox", subject.outbox === 0 ? voids === 0 && "All that you have sent is confirmed."
     : `Not yet confirmed: ${plural(subject.outbox, "message")} of yours. The node goes on sending until others have them.`);
   say("leave-unsent", unsaved > 0 && `Not yet saved by the node, and so not sent: ${plural(unsaved, "message")}.`);
   $("leave-discard").hidden = subject.outbox === 0;
@@ -104,11 +107,13 @@ export function updateDialogs(node, channels) {
 /** Offers to delete a channel that the node is leaving or has set aside. */
 export const offerDiscard = (channel) => open("discard-dialog", channel);
 
-function showInvite(readOnly, fetch) {
+function showInvite(fetch) {
   $("invite-text").value = "";
-  say("invite-right", `Whoever has this can ${readOnly ? "read" : "read and write"} the channel.`);
+  say("invite-right", "…");
   attempt(async (signal) => {
-    $("invite-text").value = (await fetch(shown.subject.id, signal)).invite;
+    const { invite, role } = await fetch(shown.subject.id, signal);
+    say("invite-right", `Whoever has this can ${role === "reader" ? "read" : "read and write"} the channel.`);
+    $("invite-text").value = invite;
     $("invite-text").select();
   }).then(() => { $("invite-dialog").querySelector(".primary").disabled = !$("invite-text").value; });
 }
@@ -138,9 +143,9 @@ export function startDialogs(current, entered, changed) {
   $("give-up").onclick = () => open("give-up-dialog", current());
   $("invite").onclick = () => {
     open("invite-dialog", current());
-    showInvite(current().role === "reader", (id, signal) => call("GET", `/channels/${id}/invite`, { signal }));
+    showInvite((id, signal) => call("GET", `/channels/${id}/invite`, { signal }));
   };
   for (const role of ["writer", "reader"]) {
-    $(`invite-${role}`).onclick = () => showInvite(role === "reader", (id, signal) => call("POST", `/channels/${id}/invites`, { body: JSON.stringify({ role }), signal }));
+    $(`invite-${role}`).onclick = () => showInvite((id, signal) => call("POST", `/channels/${id}/invites`, { body: JSON.stringify({ role }), signal }));
   }
 }

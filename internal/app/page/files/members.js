@@ -22,9 +22,10 @@ function offer(id, about, label) {
   $(id).querySelector(".partial")?.toggleAttribute("hidden", true);
 }
 
-/** Offers to change a key's role, and proposes a ban. */
-export function offerRole(key, name) {
+/** Offers to change a key's role, and starts at that one. With "" the user must choose. */
+export function offerRole(key, role, name = names().get(key)) {
   offer("role-dialog", key, `${name ?? ""} ${short(key)}`.trim());
+  fieldsOf("role-dialog").role.value = role;
   showRoleChoices();
 }
 
@@ -32,36 +33,40 @@ export function offerRole(key, name) {
 export const offerRemoval = (post, quote) => offer("remove-dialog", post, quote);
 
 function showRoleChoices() {
-  const { role, redact } = fieldsOf("role-dialog");
+  const { role, redact, partial } = fieldsOf("role-dialog");
   redact.parentElement.hidden = role.value !== "none";
   redact.checked &&= role.value === "none"; // unseen, it would still erase
+  partial.parentElement.hidden ||= redact.checked; // the node cannot erase what it lacks, whatever the user overrides
+  partial.checked &&= !redact.checked;
 }
 
 /** Makes a request that a node may refuse because it knows too little, and then offers to make it all the same. */
 const lower = (id, ...request) => ask(...request).catch((error) => {
-  if (error.code === "partial") $(id).querySelector(".partial").hidden = false;
+  if (error.code === "partial") $(id).querySelector(".partial").hidden = Boolean(fieldsOf(id).redact?.checked);
   throw error;
 });
 
 const entry = ({ key, role }, name, ...actions) => Object.assign(element("div", "member", avatar(key, name), element("bdi", "who", name ?? ""),
-  element("span", "key", short(key)), element("span", "role", role), ...actions), { title: key });
+  element("span", "key", short(key)), element("span", "role", role === "none" ? "banned" : role), ...actions), { title: key });
 
-/** Returns the first pages of a channel's members. */
-async function fetchMembers(id, signal) {
+/** Returns the first pages of a channel's members, or with that filter of its banned keys. */
+async function fetchMembers(id, signal, filter = "") {
   const members = [];
   for (let page = 0; page < pages && members.length === page * PAGE; page++) {
-    members.push(...(await call("GET", `/channels/${id}/members?limit=${PAGE}&after=${members.at(-1)?.key ?? ""}`, { signal })).members);
+    members.push(...(await call("GET", `/channels/${id}/members?limit=${PAGE}&after=${members.at(-1)?.key ?? ""}${filter}`, { signal })).members);
   }
   return members;
 }
 
 async function showMembers(signal) {
   const { id, records_synced } = current();
-  const [members, { invites }] = await Promise.all([fetchMembers(id, signal), call("GET", `/channels/${id}/invites`, { signal })]);
+  const [members, banned, { invites }] = await Promise.all([
+    fetchMembers(id, signal), fetchMembers(id, signal, "&banned=true"), call("GET", `/channels/${id}/invites`, { signal }),
+  ]);
   say("members-partial", !records_synced && "This node may not know of all of them yet.");
-  list($("member-list"), members.map((member) => ({ ...member, name: names().get(member.key) })), (member) =>
-    entry(member, member.name, button("", () => offerRole(member.key, member.name), "Change…")));
-  $("more-members").hidden = members.length < pages * PAGE;
+  list($("member-list"), [...members, ...banned].map((member) => ({ ...member, name: names().get(member.key) })), (member) =>
+    entry(member, member.name, button("", () => offerRole(member.key, member.role), "Change…")));
+  $("more-members").hidden = Math.max(members.length, banned.length) < pages * PAGE;
   list($("invite-list"), invites, (invite) =>
     entry(invite, "Invite", button("moderate", () => offer("revoke-dialog", invite.key, short(invite.key)), "Revoke…")));
 }
@@ -76,13 +81,20 @@ export function startMembers(channel, usedNames, changed) {
   [current, names] = [channel, usedNames];
   $("role-dialog").oninput = showRoleChoices;
   onSubmit("members-dialog", () => {}, changed);
-  onSubmit("remove-dialog", (_, id) => ask("POST", `/channels/${id}/redactions`, { posts: [target] }), changed);
-  onSubmit("revoke-dialog", ({ partial }, id) => lower("revoke-dialog", "POST", `/channels/${id}/invites/${target}/revoke`, { partial: partial.checked }), changed);
+  onSubmit("remove-dialog", ({ ownerKey }, id) => ask("POST", `/channels/${id}/redactions`, { posts: [target], owner_key: ownerKey.value }), changed);
+  onSubmit("revoke-dialog", ({ partial, ownerKey }, id) => lower("revoke-dialog", "POST", `/channels/${id}/invites/${target}/revoke`,
+    { partial: partial.checked, owner_key: ownerKey.value }), changed);
   onSubmit("role-dialog", ({ role, redact, partial, ownerKey }, id) => lower("role-dialog", "PUT", `/channels/${id}/members/${target}`,
     { role: role.value, redact: redact.checked, keep: partial.checked ? [] : undefined, owner_key: ownerKey.value }), changed);
+  const { key } = fieldsOf("members-dialog");
   $("other-key").onclick = () => {
-    const { key } = fieldsOf("members-dialog");
-    if (key.value && key.reportValidity()) offerRole(key.value, names().get(key.value));
+    key.value = key.value.trim().toLowerCase();
+    if (key.value && key.reportValidity()) offerRole(key.value, "");
+  };
+  key.onkeydown = (event) => {
+    if (event.key !== "Enter") return;
+    event.preventDefault(); // the form's own button closes the dialog
+    $("other-key").click();
   };
 
   $("more-members").onclick = () => {

@@ -1,7 +1,6 @@
 // One open channel: a window on its log, in the log's order, and the user's messages that have yet to enter it.
 
 import { call, indexOf, positionLost, postOf } from "./api.js";
-import { answered, requote } from "./composer.js";
 import { $, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
 import { early, read } from "./kept.js";
@@ -9,14 +8,19 @@ import { addTick, confirm, label, logRow, pointUp, quoteOf, row } from "./rows.j
 import { saved } from "./sender.js";
 import { ended, forgetTypists } from "./typing.js";
 import { markRead, readUpTo, unmark, unreadCounter } from "./unread.js";
+import { watch } from "./voided.js";
 
 const PAGE = 100; // messages fetched at a time
 const MAX_SHOWN = 1000; // past this the window drops its far end
+const FEWEST = 20; // a page with fewer messages to show is filled up from the next
+const MAX_HIDDEN = 300; // of the hidden messages that it passes meanwhile, the window takes this many
 const JUDGE_MS = 500; // the least time between two looks at the verdicts
 const NEAR_PX = 40; // a reader this near the end follows it
 
 /** Reports whether the log is on the screen. On a phone the list of channels takes its place. */
 const watched = () => !document.hidden && $("scroller").clientHeight > 0;
+
+const hidden = (message) => message.repeat || message.void;
 
 export class Room {
   /** The names that keys have used. */
@@ -26,8 +30,9 @@ export class Room {
   #queued = false;
   #channel;
   #changed;
-  #rows = []; // {message, row, key}, an unbroken run of the log; key is that of the user's own send
+  #rows = []; // {message, row, name, key}, a run of the log that lacks only hidden messages; key is that of the user's own send
   #looked = new Map(); // ID -> a message of the log outside the window
+  #quoted = new WeakMap(); // a quote -> the message that it shows, which may have left both
   #following = true;
   #away; // true from when the reader cannot see the log until they are back at their first unread message
   #missed; // the position after which the window has moved past messages that the reader had not seen
@@ -71,24 +76,39 @@ export class Room {
     return messages.length === 0 && entries.length > 0 ? this.#page(side, entries.at(-1).position, limit) : messages;
   }
 
+  /** Is #page that reads on past hidden messages, such as a spammer's, until it has some to show. */
+  async #screenful(side, position) {
+    const messages = [];
+    for (let shown = 0; shown < FEWEST; ) {
+      const page = await this.#page(side, position);
+      for (const message of side === "before" ? page.toReversed() : page) {
+        if (!hidden(message)) shown++;
+        else if (messages.length - shown >= MAX_HIDDEN && hidden(messages.at(-1))) messages.pop();
+        messages.push(message);
+      }
+      if (!page.some(hidden)) break;
+      ({ position } = messages.at(-1));
+    }
+    return side === "before" ? messages.reverse() : messages;
+  }
+
   /** Draws the rows anew whose verdicts have changed. The window may be far from the log's end, where changes are told. */
   async #rejudge() {
     if (!this.#channel.owner || performance.now() - this.#judgedAt < JUDGE_MS) return;
     this.#judgedAt = performance.now();
-    const question = await this.#find(answered());
-    if (question) requote(question.id, quoteOf(postOf(question)));
-    const known = [...this.#rows.map(({ message }) => message), ...this.#looked.values()];
+    const quoted = [...$("log").querySelectorAll(".quote")].map((quote) => this.#quoted.get(quote)).filter(Boolean);
+    const known = [...new Set([...this.#rows.map(({ message }) => message), ...this.#looked.values(), ...quoted])];
     const body = JSON.stringify({ messages: known.map(({ post, author, under }) => ({ post, author, under })) });
     const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });
     for (const [i, message] of known.entries()) {
       const [now, was] = [verdicts[i], message.verdict ?? message];
-      message.verdict = now;
       if (now.unknown || (now.void === Boolean(was.void) && now.erased === Boolean(was.erased))) continue;
-      Object.assign(message, now, now.void || now.erased ? { payload: "" } : await this.#get(`/messages/${message.id}`));
+      Object.assign(message, now, now.void || now.erased ? { payload: "" } : await this.#get(`/messages/${message.id}`), { verdict: now });
       const shown = this.#shown(message.id);
-      if (shown?.message === message) shown.row.replaceWith(Object.assign(shown, this.#draw(message)).row);
+      if (shown?.message === message) this.#redraw(shown);
       for (const quote of $("log").querySelectorAll(`.quote[data-id="${message.id}"]`)) quote.classList.remove("sought");
     }
+    if (this.#following && this.#hasEarlier && this.#rows.every(({ message }) => hidden(message))) this.#replace(await this.#screenful("before", "end"));
   }
 
   #run(task) {
@@ -103,8 +123,8 @@ export class Room {
    */
   async #around(position) {
     try {
-      const after = await this.#page("after", position);
-      return [...(await this.#page("before", after[0]?.position ?? "end")), ...after];
+      const after = await this.#screenful("after", position);
+      return [...(await this.#screenful("before", after[0]?.position ?? "end")), ...after];
     } catch (error) {
       if (!positionLost(error) && error.code !== "bad_request") throw error;
     }
@@ -112,7 +132,7 @@ export class Room {
     if (indexOf(position) <= indexOf(start)) {
       const lost = indexOf(start) - indexOf(position);
       if (lost > 0) notify(`Messages were removed before they were shown: ${lost.toLocaleString("en")}.`);
-      return this.#page("after", start);
+      return this.#screenful("after", start);
     }
     let [earlier, later] = [await this.#page("before", "end"), []];
     while (earlier.length > 0 && indexOf(earlier[0].position) > indexOf(position)) {
@@ -124,11 +144,11 @@ export class Room {
   /** Adds up to most messages to the window, or moves it if the log no longer has its last row. */
   async #extend(most, patient) {
     try {
-      this.#append((await this.#page("after", this.#last, most || 1)).slice(0, most));
+      this.#append(most === PAGE ? await this.#screenful("after", this.#last) : (await this.#page("after", this.#last, most || 1)).slice(0, most));
     } catch (error) {
       if (!positionLost(error)) throw error;
       this.#furthest = 0;
-      if (this.#following) return this.#replace(await this.#page("before", "end"));
+      if (this.#following) return this.#replace(await this.#screenful("before", "end"));
       if (error.code === "stale_position") return this.#relocate(patient);
       if (most > 0) await this.#moveTo(this.#last);
     }
@@ -159,6 +179,8 @@ export class Room {
   }
 
   get #last() { return this.#rows.at(-1)?.message.position ?? this.#channel.start; }
+
+  get #hasEarlier() { return this.#rows.length > 0 && indexOf(this.#rows[0].message.position) > indexOf(this.#channel.start) + 1; }
 
   /** How many messages are known to follow the window. */
   get #beyond() { return Math.max(indexOf(this.#channel.end), this.#furthest) - indexOf(this.#last); }
@@ -199,9 +221,9 @@ export class Room {
     this.#away = false;
   }
 
-  /** Returns the first row after a position that is neither the user's own nor a repeat. */
+  /** Returns the first row after a position that is not the user's own, hidden or removed. */
   #newsAfter(position) {
-    return this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self && !message.repeat && !message.void);
+    return this.#rows.find(({ message }) => indexOf(message.position) > indexOf(position) && message.author !== this.self && !hidden(message) && !message.erased);
   }
 
   /** Reports whether the first unread message is above the screen. */
@@ -225,7 +247,7 @@ export class Room {
   async #advance() {
     if (this.#last === this.#channel.end) return;
     const far = this.#beyond > PAGE;
-    if (this.#rows.length === 0 || (far && this.#following)) return this.#replace(await this.#page("before", "end"));
+    if (this.#rows.length === 0 || (far && this.#following)) return this.#replace(await this.#screenful("before", "end"));
     // Making room would drop the top of the window, where a reader who does not follow may be. Adding none still
     // finds out whether the rows are of this log.
     const room = far ? 0 : Math.min(PAGE, MAX_SHOWN - this.#rows.length);
@@ -239,7 +261,7 @@ export class Room {
   }
 
   #append(messages) {
-    const added = messages.map((message) => this.#draw(message));
+    const added = this.#drawAll(messages);
     this.#rows.push(...added);
     $("log").append(...added.map(({ row }) => row));
     for (const { row } of this.#rows.splice(0, this.#rows.length - MAX_SHOWN)) row.remove();
@@ -254,9 +276,9 @@ export class Room {
 
   showEarlier() {
     this.#run(async () => {
-      const earlier = () => this.#page("before", this.#rows[0].message.position);
+      const earlier = () => this.#screenful("before", this.#rows[0].message.position);
       const messages = await earlier().catch((error) => (error.code === "stale_position" ? this.#relocate().then(earlier) : Promise.reject(error)));
-      const added = messages.map((message) => this.#draw(message));
+      const added = this.#drawAll(messages);
       const anchor = this.#rows[0].row;
       const was = anchor.getBoundingClientRect().top;
       this.#following = false;
@@ -309,7 +331,7 @@ export class Room {
       const message = await this.#firstTry(this.#shown(id)?.message ?? (await this.#get(`/messages/${encodeURIComponent(id)}`)));
       if (!message?.position) return notify("That message is no longer kept on this node.");
       if (!this.#shown(message.id)) {
-        const [before, after] = [await this.#page("before", message.position), await this.#page("after", message.position)];
+        const [before, after] = [await this.#screenful("before", message.position), await this.#screenful("after", message.position)];
         this.#replace([...before, message, ...after]);
       }
       this.#point(this.#shown(message.id).row, "found");
@@ -349,13 +371,28 @@ export class Room {
     return message;
   }
 
+  #drawAll(messages) {
+    watch(this.#channel, messages.filter(({ author }) => author === this.self));
+    return messages.map((message) => this.#draw(message));
+  }
+
+  /** Returns a message's post. A removed one has lost its name, and takes the last that its author has used. */
+  #postOf(message) { return message.erased || message.void ? { ...postOf(message), name: this.names.get(message.author) ?? "" } : postOf(message); }
+
+  /** Draws the removed messages anew whose authors' names have come later. */
+  #credit() {
+    for (const entry of this.#rows) if (entry.message.erased && !entry.name && this.names.has(entry.message.author)) this.#redraw(entry);
+  }
+
+  #redraw(entry) { entry.row.replaceWith(Object.assign(entry, this.#draw(entry.message)).row); }
+
   #draw(message) {
-    const post = postOf(message);
-    const made = logRow(message, post, (id) => this.#goTo(id));
-    const own = message.author === this.self && !message.repeat && !message.void;
+    const post = this.#postOf(message);
+    const own = message.author === this.self && !hidden(message);
+    const made = logRow(message, post, own, (id) => this.#goTo(id));
     if (own) this.#drawOwn(made, message.id, post);
     if (post.name) this.names.set(message.author, post.name);
-    return { message, row: made, key: own && post.key };
+    return { message, row: made, name: post.name, key: own && post.key };
   }
 
   /** Marks a row as the user's. The node has that message, so the row replaces any that said "not saved yet". */
@@ -365,9 +402,11 @@ export class Room {
   }
 
   async #showQuotes() {
+    this.#credit();
     for (const quote of [...$("log").querySelectorAll(".quote:not(.sought)")].reverse()) {
       const question = await this.#find(quote.dataset.id);
-      const post = question && postOf(question);
+      const post = question && this.#postOf(question);
+      this.#quoted.set(quote, question);
       if (post) quote.replaceChildren(element("bdi", "who", post.name || "anonymous"), " ", isolated(quoteOf(post)));
       else quote.replaceChildren("a message that is not kept here");
       quote.disabled = !post;
@@ -378,12 +417,14 @@ export class Room {
   /** Shows what is saved but not in the log yet, and what waits for a missing message. */
   async #showWaiting() {
     const pending = [];
-    for (const message of this.#channel.outbox > 0 ? (await this.#get(`/outbox?limit=${PAGE}`)).messages : []) {
-      if (!(await this.#find(message.id))) pending.push({ id: message.id, post: postOf(message) });
+    const outbox = this.#channel.outbox > 0 ? (await this.#get(`/outbox?limit=${PAGE}`)).messages : [];
+    watch(this.#channel, outbox);
+    for (const message of outbox) {
+      if (!message.void && !(await this.#find(message.id))) pending.push({ id: message.id, post: postOf(message) });
     }
     for (const id of [...this.#justSaved.keys()]) {
       const { state, position } = await this.#get(`/messages/${id}`);
-      if (state === "unknown" || (position && (!this.#following || indexOf(position) <= indexOf(this.#last)))) this.#justSaved.delete(id);
+      if (state === "unknown" || state === "void" || (position && (!this.#following || indexOf(position) <= indexOf(this.#last)))) this.#justSaved.delete(id);
     }
     this.#pending = pending;
     this.#showPending();
@@ -450,7 +491,7 @@ export class Room {
   }
 
   #showButtons() {
-    $("earlier").hidden = this.#rows.length === 0 || indexOf(this.#rows[0].message.position) <= indexOf(this.#channel.start) + 1;
+    $("earlier").hidden = !this.#hasEarlier;
     $("later").hidden = (this.#following && !this.#adrift) || this.#beyond <= 0;
   }
 

@@ -36,8 +36,8 @@ function addTime(made, { written }, arrival) {
   made.querySelector(".heading").append(label(time));
 }
 
-/** Draws a message of the log. goTo gets the ID of its question if the user asks for that. */
-export function logRow(message, post, goTo) {
+/** Draws a message of the log. own is true if it is the user's. goTo gets the ID of its question if the user asks for that. */
+export function logRow(message, post, own, goTo) {
   if (message.repeat || message.void) return element("div", "repeat"); // it takes no room, but has a place to scroll past
   const made = row(message.author, post);
   addTime(made, post, message.arrived);
@@ -49,7 +49,7 @@ export function logRow(message, post, goTo) {
   }
   made.classList.toggle("erased", Boolean(message.erased));
   made.append(element("div", "actions", ...[
-    message.under && button("moderate ban", () => offerRole(message.author, post.name), "Ban"),
+    message.under && !own && button("moderate ban", () => offerRole(message.author, "none", post.name), "Ban"),
     message.under && !message.erased && button("moderate remove", () => offerRemoval(message.post, quoteOf(post)), "Remove"),
     !message.erased && button("answer", () => answer(message.id, quoteOf(post)), "Reply"),
   ].filter(Boolean)));
@@ -77,6 +77,14 @@ export function pointUp(parent, text, forget, go) {
   };
   list(parent, text ? [text] : [], () => element("p", "up",
     button("quote", () => { go(); dismiss(); }, `↑ ${text}`), Object.assign(button("", dismiss, "×"), { ariaLabel: "Dismiss" })));
+}
+
+/** Draws a message of the user's that is void. forget follows if they decide on it. */
+export function voidRow(self, post, forget) {
+  const made = Object.assign(row(self, post), { className: "refused" });
+  made.querySelector(".body").append(element("div", "fate", "Not sent, or withdrawn: a mute or ban has overtaken it, so nobody sees it. ",
+    button("edit", () => { rewrite({ text: post.text, answers: post.reply_to, quote: "…" }); forget(); }, "Edit"), button("", forget, "Discard")));
+  return made;
 }
 
 /** Draws a message that only the browser has. changed follows if the user decides on it. */

@@ -4,6 +4,7 @@
 import { call } from "./api.js";
 import { explain } from "./errors.js";
 import { early, own, unsent } from "./kept.js";
+import { watch } from "./voided.js";
 
 // Only these say that the node has not saved the message and never will, so that it is safe to edit it.
 const FINAL = ["too_large", "bad_request", "forgotten_answer", "not_allowed"];
@@ -25,6 +26,7 @@ export function saved(channel, key, id) {
   if (!unsent.get(key)) return false;
   unsent.delete(key);
   own.set(id, { id, key, channel: channel.id });
+  watch(channel, [{ id }]);
   if (channel.synced) early.delete(channel.id);
   else early.set(channel.id, id);
   return true;

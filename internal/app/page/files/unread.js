@@ -1,4 +1,4 @@
-// What the user has read, and which messages are never unread: their own, and repeats.
+// What the user has read, and which messages are never unread: their own, repeats, and those that are void or removed.
 
 import { call, decode, heightOf, indexOf, positionLost } from "./api.js";
 import { lastSeen, own, read, sifted, unsent } from "./kept.js";
@@ -90,7 +90,7 @@ export async function placeOwn(channels) {
   }
 }
 
-/** Looks through a further page of a channel's unread messages for repeats, void ones and the user's own. It starts again at each new change. */
+/** Looks through a further page of a channel's unread messages for repeats, void or removed ones and the user's own. It starts again at each new change. */
 async function siftIn(channel, self) {
   const [place, was] = [readUpTo(channel), sifted.get(channel.id)];
   const from = indexOf(place);
@@ -103,7 +103,7 @@ async function siftIn(channel, self) {
     const met = [...changes.filter((position) => indexOf(position) >= from), ...news];
     if (news.length > 0 && through !== place) return sifted.set(channel.id, { from, through: place, indexes: [], changes: met });
     const keys = new Set([...own.all(), ...unsent.all()].map(({ key }) => key));
-    const found = messages.filter(({ repeat, void: isVoid, author, payload }) => repeat || isVoid || (author === self && keys.has(decode(payload).key)));
+    const found = messages.filter(({ repeat, void: isVoid, erased, author, payload }) => repeat || isVoid || erased || (author === self && keys.has(decode(payload).key)));
     return sifted.set(channel.id, {
       from, changes: met, through: messages.at(-1)?.position ?? through,
       indexes: [...indexes.filter((index) => index > from), ...found.map(({ position }) => indexOf(position))],
