@@ -28,30 +28,19 @@ func TestOnlyItsAuthorGetsTheTextOfAVoidMessage(t *testing.T) {
 	Eventually(t, "the erasure", func() bool { m := Must(bob.Message(void.ID)); return m.Erased && m.Payload == nil })
 }
 
-func TestRetryOfAVoidMessageIsSentOnceItsAuthorMayWrite(t *testing.T) {
+func TestRetryOfAVoidMessageSaysSoAndANewKeySendsIt(t *testing.T) {
 	t.Parallel()
 	mod, bob, void := withVoidDraft(t)
 	ctx := Context(t)
-	retry := func() skein.Sent { return Must(bob.Submit(ctx, "key", []byte("draft"))) }
-	for tries := uint64(2); tries <= 3; tries++ {
-		if muted := retry(); muted.ID != void.ID || !muted.AlreadySent {
-			t.Fatalf("during the mute a retry gives %+v", muted)
-		}
-		Check(mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Writer))
-		Eventually(t, "the mute's end", func() bool { return bob.Status().Role == skein.Writer })
-		_, err := bob.Submit(ctx, "key", []byte("other"))
-		wantError(t, err, skein.ErrKeyReused)
-		sent := retry()
-		if sent.AlreadySent || sent.Post != void.Post {
-			t.Fatalf("after the mute a retry of %+v gives %+v", void, sent)
-		}
-		Check(bob.WaitConfirmed(ctx, sent.ID))
-		bob.Restart()
-		if again, m := retry(), Must(mod.Message(sent.ID)); again.ID != sent.ID || again.Post != sent.Post || m.Repeat || string(m.Payload) != "draft" || bob.End().Index != tries {
-			t.Fatalf("a further retry gives %+v, and the moderator has %+v", again, m)
-		}
-		Check(mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Reader, skein.Drop(void.Post), skein.Keep()))
-		Eventually(t, "the next mute", func() bool { return bob.State(sent.ID) == skein.Void })
-		void = sent
+	Check(mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Writer))
+	Eventually(t, "the mute's end", func() bool { return bob.Status().Role == skein.Writer })
+	if retry := Must(bob.Submit(ctx, "key", []byte("draft"))); retry.ID != void.ID || !retry.Void {
+		t.Fatalf("a retry gives %+v", retry)
+	}
+	text := Must(bob.Message(void.ID)).Payload
+	id := Must(bob.Send(ctx, "new key", text))
+	Check(bob.WaitConfirmed(ctx, id))
+	if retry, m := Must(bob.Submit(ctx, "new key", text)), Must(mod.Message(id)); retry.Void || m.Repeat || string(m.Payload) != "draft" {
+		t.Fatalf("its retry gives %+v, and the moderator has %+v", retry, m)
 	}
 }

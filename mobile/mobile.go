@@ -296,7 +296,8 @@ func (c *Channel) Post(key string, payload []byte, answers string) (*Text, error
 type Sent struct {
 	// Post is the same for every retry, also if ID is not.
 	ID, Post string
-	// AlreadySent is true if the node knew the key, and so sent nothing.
+	// AlreadySent is true if the node knew the key, and so sent nothing. If [Channel.State] then says "void", send the text
+	// again under a new key.
 	AlreadySent bool
 }
 

@@ -45,17 +45,12 @@ func New(config Config) *Composer { return &Composer{Config: config} }
 // The folder may be an older copy that repeats its heights, and readers that have forgotten those then know the message
 // for new by its date. One that follows a live stream needs none.
 func (c *Composer) Save(d wire.Draft, live bool) (*wire.Bundle, error) {
-	return c.SaveAfter(wire.ID{}, d, live)
-}
-
-// SaveAfter is Save for a message that takes the place of a void try, unless that is zero.
-func (c *Composer) SaveAfter(void wire.ID, d wire.Draft, live bool) (*wire.Bundle, error) {
 	if !live {
 		d.Date = c.nextDate()
 	}
 	copy(d.Nonce[:], c.Settings.Mark[:])
 	b := d.Sign(c.Channel, c.Author)
-	if err := c.Store.Save(b, idempotency.StoredKeyAfter(void, &b.Messages[0])); err != nil {
+	if err := c.Store.Save(b, idempotency.StoredKey(&b.Messages[0])); err != nil {
 		return nil, err
 	}
 	c.Outbox.Add(b)
