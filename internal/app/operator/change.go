@@ -121,12 +121,13 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 
 func unsettled(present, next *fleet.List, reports []Report) string {
 	needed, load := needs(present, next), next.Load()
+	allAnswer := !slices.ContainsFunc(reports, func(r Report) bool { return !r.answered() })
 	for i, r := range reports {
 		switch s := r.Status; {
 		case !r.answered() && !needed[i]:
 		case !r.has(next):
 			return fmt.Sprintf("%v has yet to take the list", r.Addr)
-		case s.Unfilled > 0:
+		case s.Unfilled > 0, needed[i] && s.Waiting > 0 && allAnswer: // its siblings may not reach it there
 			return fmt.Sprintf("%v is %s", r.Addr, Describe(s))
 		case load[i] == 0 && s.Channels > 0:
 			return fmt.Sprintf("%v is handing on %d channels", r.Addr, s.Channels)

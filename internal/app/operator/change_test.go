@@ -175,6 +175,19 @@ func TestAChangeWaitsForTheSeatsOfAnEarlierOne(t *testing.T) {
 	}
 }
 
+func TestAMoveThatTheSiblingsCannotFollowIsNotInEffect(t *testing.T) {
+	present := fleet.Found([]fleet.Keeper{{Key: wire.Key{1}}, {Key: wire.Key{2}}, {Key: wire.Key{3}}})
+	next := present.Next()
+	next.Keepers[1].Addr = newSite(t).Addr
+	reports := make([]Report, 3)
+	for i := range reports {
+		reports[i] = Report{Status: &seat.Status{List: next.Number, Waiting: i % 2}, List: next}
+	}
+	if unsettled(present, next, reports) == "" {
+		t.Error("it is in effect while the moved keeper waits")
+	}
+}
+
 func TestALossIsAcceptedOnlyByAllKeepersThatRun(t *testing.T) {
 	list := fleet.Found([]fleet.Keeper{{Key: wire.Key{1}}, {Key: wire.Key{2}}, {Key: wire.Key{3}}})
 	third := list.Keepers[2].Key.String()
