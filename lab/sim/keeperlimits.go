@@ -6,7 +6,6 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/format/wire"
 )
 
 // This file gives keepers their quota and retention, and checks that they get all that those allow.
@@ -38,9 +37,9 @@ func (k *keeperHost) noteLimits(room *keptRoom) {
 		return
 	}
 	c := k.node.Channel(room.id)
-	for seq, id := range room.lineage.bySeq {
-		if c.First().Index > 0 && id != (wire.ID{}) && room.stored.has(seq) && !room.expired.has(seq) && c.Expired(id) {
-			room.expired.add(seq)
+	for _, d := range slices.Concat(k.fleet.unkept, k.fleet.kept) {
+		if c.First().Index > 0 && d.room == room && !room.expired.has(int(d.seq)) && c.Expired(d.id) {
+			room.expired.add(int(d.seq))
 			r.reached["a keeper trimmed"] = 1
 		}
 	}
