@@ -152,6 +152,22 @@ func TestAVanishedMemberCostsEverFewerLinks(t *testing.T) {
 	})
 }
 
+func TestTheKeepersOfACrowdEndTheNeedToTellOfThem(t *testing.T) {
+	w := newWorld(t)
+	ann := w.join(1)
+	w.sleep(guestOf(ann, engine.Settings{}), ann)
+	for range 50 {
+		m := w.attached(1)
+		w.run(4 * time.Second)
+		m.phone.Sleep(w.now)
+	}
+	must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
+	ann.wakeBriefly(false)
+	if b := ann.wakeBriefly(true); b.linked {
+		t.Errorf("the second wake is %+v", b)
+	}
+}
+
 func TestAVisitorGetsWhatTheKeepersRefuse(t *testing.T) {
 	for name, refuse := range map[string]func(*world){
 		"quota":   func(w *world) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 }) },

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
 )
@@ -70,5 +71,22 @@ func TestBriefWakesOnAThinLineEmptyTheOutbox(t *testing.T) {
 	}
 	if ann.thin.Up {
 		t.Error("the next deposit would begin with small pages")
+	}
+}
+
+func TestABusyKeeperStillDeniesWhatItLacks(t *testing.T) {
+	w := newWorld(t, 1)
+	bob, k := w.phone(), w.keepers[0]
+	backlog := bob.chain(3, 50_000)
+	give(backlog[:2], k)
+	k.allowance.Mbit = 0.01
+	for i, want := range []byte{pageWhole, pageBusy, pageWhole} {
+		var forms []byte
+		bob.visitor.call(w.now, 0, kindFetch, fetch{named: []wire.ID{backlog[i].ID}, urgent: true}.append(nil), func(_ mono.Time, _ standing, rest *wire.Reader) {
+			forms = append(forms, rest.Byte())
+		})
+		if w.within(20, "the answer", func() bool { return len(forms) > 0 }); forms[0] != want {
+			t.Errorf("answer %d has the form %d, want %d", i, forms[0], want)
+		}
 	}
 }
