@@ -7,7 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"fmt"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -39,7 +39,7 @@ type Gateway struct {
 func NewGateway(address, token string) (*Gateway, error) {
 	base, err := url.Parse(strings.TrimSuffix(address, "/") + "/")
 	if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || base.User != nil || base.RawQuery+base.Fragment != "" {
-		return nil, fmt.Errorf("the push gateway %q is no URL like https://push.example.org/", address)
+		return nil, errors.New("the push gateway is no URL like https://push.example.org/, with no password or query") // it may hold a secret
 	}
 	return &Gateway{base, strings.TrimSpace(token), &http.Client{
 		Timeout:       postTimeout,
