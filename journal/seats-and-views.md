@@ -93,7 +93,7 @@ An event was the wrong form for the rule. Now the name carries its seat, so anyb
 
 ## What is left
 
-- A rolled-back volume beside a second lost disk is not noticed. A plain copy of a folder is, by its time of birth.
+- Two volumes that are rolled back at once are not noticed. For one beside a lost disk, see acting-on-fresh-news.md.
 - A keeper's address is an IP address. A phone whose list has no address left needs a new pass, or a neighbour with the new list.
 - The operator's key cannot be replaced.
 
