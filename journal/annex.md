@@ -22,4 +22,12 @@ A sibling of bd7c819 names no digest. For each entry of its feed, a new keeper a
 
 ## Cost
 
-COST
+Three real keepers held 6,000 empty channels, half of them owned, on tmpfs and four cores in all. Each was restarted in turn, with the builds alternating over two rounds. Times are in seconds.
+
+| Start | Until it listens | From then until `/healthz` passes |
+| --- | --- | --- |
+| bd7c819 among its like | 1.4 to 1.9 | 0.89, 0.52, 0.69; 0.58, 0.52, 0.90 |
+| This build among its like | 1.8 to 2.4 | 1.75, 5.59, 0.59; 0.38, 0.62, 0.39 |
+| A rolling upgrade | 1.6 to 2.3 | 1.24, 1.17, 0.55; 1.39, 1.16, 0.22 |
+
+The first round came a minute after the channels were made, with a compiler on the same cores. I did not trace its 5.59 s.
