@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/app/page"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // answerTimeout is far longer than a healthy node takes to answer.
@@ -38,7 +40,21 @@ func (f clientFlags) connect(ctx context.Context) (client, error) {
 	if err != nil {
 		return client{}, silent(f.Dir, err)
 	}
-	return client{f.Dir, url, pass}, nil
+	c := client{f.Dir, url, pass}
+	return c, c.get(ctx, "/v1/node", c.checkDevice)
+}
+
+// checkDevice fails if the node is not the folder's. A copy that an earlier release has made a new device has the same token.
+func (c client) checkDevice(body io.Reader) error {
+	var node struct{ Device string }
+	if err := json.NewDecoder(body).Decode(&node); err != nil {
+		return silent(c.dir, err)
+	}
+	own, known := folder.PeekDevice(disk.Peek(c.dir))
+	if known && node.Device != fmt.Sprintf("%x", own) && node.Device != fmt.Sprintf("%x", folder.DeviceName{}) {
+		return silent(c.dir, fmt.Errorf("another device has taken %s", c.url))
+	}
+	return nil
 }
 
 func silent(dir string, err error) error {

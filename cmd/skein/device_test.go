@@ -20,3 +20,14 @@ func TestNewDeviceGivesACopyKeysOfItsOwn(t *testing.T) {
 		t.Fatal("the two devices made the same post")
 	}
 }
+
+// An earlier release's new-device left such a pair.
+func TestBackupRefusesAnotherDeviceWithTheSameToken(t *testing.T) {
+	t.Parallel()
+	original, second := startNode(t, t.TempDir()), startNode(t, t.TempDir())
+	original.kill()
+	for _, name := range []string{tokenFile, urlFile} {
+		Check(writeSetting(original.dir, name, Must(readSetting(second.dir, name))))
+	}
+	start(t, "backup", "--dir", original.dir, t.TempDir()+"/skein.tar").exits(t, 1, "another device")
+}
