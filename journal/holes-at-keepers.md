@@ -31,3 +31,8 @@ The options below were weighed by argument, unless a run is named.
 - A keeper that passes an ID on one sibling's word, while the other holds it and is down, counts as ready before it has asked the other. It asks when their link comes up.
 - Old history that fills a hole enters the log last. Under a byte limit it can push out newer messages.
 - Older phones fill no holes on a visit, and older keepers name none.
+
+## Brief sleepers in the simulator
+
+`skein-lab fuzz --brief` draws sleepers that never stay awake. Its first run failed 33 of 150 seeds, most of them because the simulator did not notice that keepers had trimmed.
+At the end 5 of 500 fresh seeds failed (simulated). `TestSeedsThatShowOpenBugsOfBriefSleepers` has them.
