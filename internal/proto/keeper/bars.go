@@ -46,7 +46,7 @@ func (k *Keeper) reviewAll(now mono.Time) {
 func (k *Keeper) review(now mono.Time, c *kept) {
 	id := c.ID()
 	// One that has lost the seat is a member like any other, and needs links to leave.
-	if next := (bars{c.owned && k.seats.Seated(id) && !k.seats.Informed(now, id), !k.seats.ListHolds(now, id)}); next != c.bars {
+	if next := (bars{c.owned && !c.linksForRecords && k.seats.Seated(id) && !k.seats.Informed(now, id), !k.seats.ListHolds(now, id)}); next != c.bars {
 		c.bars = next
 		c.Bar(next.links)
 	}

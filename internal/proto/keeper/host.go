@@ -57,6 +57,7 @@ func (h *host) Annex(id wire.ChannelID) annex.Annex { return h.channels[id].anne
 func (h *host) AskRecords(id wire.ChannelID, from fleet.Keeper, done func(whole bool)) (cancel func()) {
 	c := h.channels[id]
 	return c.Hosted().AskRecords(from, func(whole bool) {
+		c.linksForRecords = !whole
 		if done(whole); !whole {
 			c.FetchFrom(from, nil)
 		}

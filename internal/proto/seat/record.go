@@ -16,6 +16,9 @@ type Record struct {
 	List []byte `json:"list"`
 	// Whole has, for each shard, the Since of the seat in which this disk has been ready, or 0.
 	Whole [fleet.Shards]uint64 `json:"whole"`
+	// Vouched has the same for a seat that this disk has been filling while both siblings were ready, and one abreast.
+	// What its predecessor had kept was on both of them then, so no later restart puts that in doubt.
+	Vouched [fleet.Shards]uint64 `json:"vouched,omitzero"`
 	// Birth tells the folder from a copy of it, or is 0.
 	Birth int64 `json:"birth,omitempty"`
 	// Losses are the latest that the operator has accepted.
@@ -32,6 +35,9 @@ func Founder() (r Record) {
 	}
 	return r
 }
+
+// Forget notes that the disk may lack some of what it has had of a shard.
+func (r *Record) Forget(shard fleet.Shard) { r.Whole[shard], r.Vouched[shard] = 0, 0 }
 
 // saving is the state of the writing of the record.
 type saving struct {

@@ -149,7 +149,8 @@ func (s *Seats) View(channel wire.ChannelID) fleet.View {
 
 // Lost says that the keeper has lost a part of a channel. It then counts as a new run on a disk that is not whole.
 func (s *Seats) Lost(now mono.Time, channel wire.ChannelID) {
-	s.record.Whole[fleet.ShardOf(channel)], s.saveAt = 0, now
+	s.record.Forget(fleet.ShardOf(channel))
+	s.saveAt = now
 	s.shards[fleet.ShardOf(channel)].abreast = false
 	s.renew(now)
 }
@@ -228,6 +229,8 @@ func (s *Seats) where(test func(fleet.Shard, *shard) bool) (set shardSet) {
 // whole reports whether this disk has been ready in the present seat, and so lacks nothing that it gave a receipt for, unless it is an old copy.
 func (s *Seats) whole(i fleet.Shard, sh *shard) bool { return s.record.Whole[i] == sh.since }
 
+func (s *Seats) vouched(i fleet.Shard, sh *shard) bool { return s.record.Vouched[i] == sh.since }
+
 // advance takes each shard as far as what the siblings have told allows.
 func (s *Seats) advance(now mono.Time) {
 	for i := range fleet.Shard(fleet.Shards) {
@@ -242,15 +245,18 @@ func (s *Seats) advance(now mono.Time) {
 		if sh.stage == filling && barred == 0 {
 			sh.abreast, s.record.Unused = true, false
 			if sh.stage, sh.sources = ready, nil; !s.whole(i, sh) {
-				s.record.Whole[i], s.saveAt = sh.since, now
+				s.record.Whole[i], s.record.Vouched[i], s.saveAt = sh.since, 0, now
 			}
+		}
+		if a, b := sh.siblings[0], sh.siblings[1]; sh.stage == filling && !s.whole(i, sh) && !s.vouched(i, sh) && (a.ready & b.ready & (a.abreast | b.abreast)).has(i) {
+			s.record.Vouched[i], s.saveAt = sh.since, now
 		}
 	}
 }
 
 // sources returns siblings that have told all they hold, and that with this disk have every kept message. It may be none.
 func (s *Seats) sources(i fleet.Shard, sh *shard) []*peer {
-	told, whole, unused, witnessed := sh.told(), 0, 0, false
+	told, whole, unused, witnessed := sh.told(), 0, 0, s.vouched(i, sh)
 	count := func(abreast, isUnused bool) {
 		if whole, witnessed = whole+1, witnessed || abreast; isUnused {
 			unused++
@@ -263,7 +269,7 @@ func (s *Seats) sources(i fleet.Shard, sh *shard) []*peer {
 		if p.covers.has(i) {
 			return []*peer{p}
 		}
-		if p.whole.has(i) {
+		if witnessed = witnessed || p.abreast.has(i); p.whole.has(i) {
 			count(p.abreast.has(i), p.unused)
 		}
 	}

@@ -34,7 +34,9 @@ func (s *Seats) Informed(now mono.Time, channel wire.ChannelID) bool {
 			}
 		}
 		if now < asOf.Add(lease) {
-			fresh++
+			if fresh++; sh.stage == ready && p.whole.has(fleet.ShardOf(channel)) {
+				return true
+			}
 		}
 	}
 	return fresh >= needed
