@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/net/websock"
 )
 
@@ -126,7 +128,15 @@ func forwardedFor(r *http.Request) netip.Addr {
 func dialledPrivately(r *http.Request, peer netip.Addr) bool {
 	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout/2)
 	defer cancel()
-	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", (&url.URL{Host: r.Host}).Hostname()) // a name that has none proves nothing
+	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", (&url.URL{Host: r.Host}).Hostname()) // a failure gives none
+	return namesPrivateHost(ips, peer, udp.OwnAddrs)
+}
+
+// namesPrivateHost judges a host's addresses. A name that has none, or only loopback by a hosts file, stands for the machine's own.
+func namesPrivateHost(ips []netip.Addr, peer netip.Addr, own func() []netip.Addr) bool {
+	if !peer.IsLoopback() && !slices.ContainsFunc(ips, netip.Addr.IsGlobalUnicast) {
+		ips = slices.DeleteFunc(own(), func(ip netip.Addr) bool { return ip.Is4() != peer.Is4() })
+	}
 	widest := hosts.Nowhere
 	for _, ip := range ips {
 		widest = max(widest, hosts.ScopeOf(ip.Unmap()))

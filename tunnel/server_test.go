@@ -148,3 +148,13 @@ func TestANameForLoopbackStandsForTheMachine(t *testing.T) {
 		t.Errorf("the member is told %v", got)
 	}
 }
+
+func TestANameThatShowsNothingIsAsPrivateAsTheMachine(t *testing.T) {
+	for own, want := range map[string]bool{"10.0.0.1": true, "198.51.100.1": false} {
+		for _, ips := range [][]netip.Addr{nil, {netip.MustParseAddr("127.0.1.1")}} {
+			if namesPrivateHost(ips, netip.MustParseAddr("10.0.0.2"), func() []netip.Addr { return []netip.Addr{netip.MustParseAddr(own)} }) != want {
+				t.Errorf("on a machine at %s, a name for %v counts as private: %t", own, ips, !want)
+			}
+		}
+	}
+}

@@ -5,4 +5,6 @@
 - **Cause.** The balancer's private address was taken for the member's. So was a proxy's, if it wrote `address:port`.
 - **Fix.** A private peer counts as one only if it has dialled a private host. A forwarded address may have a port.
 - **Tests.** `TestAMemberBehindABalancerReachesNoPrivateAddress` fails without the fix. `balancer_opens_private_network` passes (real).
-- **Cost.** A changed client behind a balancer can still name a private host, which that test marks as expected to fail. Barring private addresses for all would end tunnels within private networks. A private server must now be able to look up its own name.
+- **Cost.** A changed client behind a balancer can still name a private host, which that test marks as expected to fail. Barring private addresses for all would end tunnels within private networks.
+- **A fault of the first fix,** found by a model acting as tester. A private server whose hosts file had its name at loopback took all its members for outsiders, and its tunnels reached nobody (real).
+  Such a name now stands for the machine's own addresses, as `TestANameThatShowsNothingIsAsPrivateAsTheMachine` checks. So a balancer still goes unnoticed in front of such a server, if that has no public address.
