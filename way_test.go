@@ -267,3 +267,14 @@ func TestAPathThatPassesOnlyShortPacketsIsLeft(t *testing.T) {
 	_, c := w.enter(t, t.TempDir(), skein.Options{Conn: conn, TunnelRoots: w.roots})
 	Eventually(t, "the long message", func() bool { return c.State(long) != skein.Unknown })
 }
+
+func TestAnAuthorLeavesAPathThatHasBecomeTooNarrow(t *testing.T) {
+	t.Parallel()
+	w, conn := newWalledChannel(t), newFirewalled(false)
+	conn.except = func(_ netip.AddrPort, size int) bool { return size <= 500 }
+	_, c := w.enter(t, t.TempDir(), skein.Options{Conn: conn, TunnelRoots: w.roots})
+	w.converse(t, c)
+	Check(c.Sync(Context(t)))
+	conn.shut.Store(true)
+	Check(c.WaitConfirmed(Context(t), Must(c.Send(Context(t), "", make([]byte, 2000)))))
+}

@@ -13,7 +13,7 @@ Demanding full service would have kept a node out of the only tunnel that works 
 | --- | --- |
 | Count unanswered packets for each server | Not built. A newcomer calls no keeper until it has the list, and short packets pass a filter. |
 | Probe at intervals | Not built. Every idle phone would pay for it. |
-| Ask the channels, every 2 s in which the node sends | Taken. One is in trouble if its visit is stuck, if it has neighbours and stays behind, or if it is alone and no introducer answers. |
+| Ask the channels, every 2 s in which the node sends | Taken. One is in trouble if its visit is stuck, if it has neighbours and stays behind, if its messages stay unconfirmed, or if it is alone and no introducer answers. |
 
 Overload looks like trouble too, so the pause after a search in vain doubles from 5 s to 2 minutes. A long catch-up costs a probe of 1.1 KB to each server at those pauses.
 
