@@ -121,7 +121,8 @@ while True:
     try:
         follow()
     except urllib.error.HTTPError as error:
-        if error.code < 500 and error.code != 429:  # such as a stale position, which no retry mends
+        # 401 means that the node has restarted since it proved itself.
+        if error.code < 500 and error.code not in (401, 429):  # such as a stale position, which no retry mends
             sys.exit(json.load(error)["error"])
     except (OSError, http.client.HTTPException) as error:
         print("trying again:", error, file=sys.stderr)

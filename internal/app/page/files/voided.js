@@ -36,8 +36,8 @@ export const dismiss = (channel, messages) => note(channel, messages.map(({ id }
 
 async function judgeIn(channel) {
   const get = (id) => call("GET", `/channels/${channel}/messages/${id}`);
-  for (const { id } of watchedIn(channel).filter(({ post, dismissed }) => !post && !dismissed)) {
-    note(channel, [{ id, ...(headerOf(await get(id)) ?? { dismissed: true }) }]);
+  for (const { id } of watchedIn(channel).filter(({ post, sought }) => !post && !sought)) {
+    note(channel, [{ id, sought: true, ...headerOf(await get(id)) }]);
   }
   const messages = watchedIn(channel).filter(({ post }) => post);
   if (messages.length === 0) return;
