@@ -10,9 +10,13 @@ import (
 )
 
 // moderatorsTab opens the page of a node that has created an owned channel with OwnerKey, and returns an invite for writers.
-func moderatorsTab(t *testing.T) (tab, skein.Invite) {
+// With a pass, the channel has that fleet.
+func moderatorsTab(t *testing.T, passes ...string) (tab, skein.Invite) {
 	n := startNode(t)
 	id := n.call("POST /v1/channels", fmt.Sprintf(`{"name": "club", "owner_key": "%x"}`, OwnerKey.Seed()))["id"]
+	for _, pass := range passes {
+		n.call(fmt.Sprintf("PUT /v1/channels/%s/fleet", id), fmt.Sprintf(`{"fleet": %q}`, pass))
+	}
 	b := openTab(t, n.link())
 	b.shows("#title", "club")
 	return b, Must(skein.ParseInvite(n.call(fmt.Sprintf("GET /v1/channels/%s/invite", id), "")["invite"].(string)))
@@ -41,6 +45,27 @@ func TestTheBanOfASilentMemberCanBeUndone(t *testing.T) {
 		b.setRole(role.String())
 		Eventually(t, "the role", func() bool { return bob.Status().Role == role })
 	}
+}
+
+func TestModerationInAChannelWithKeepersReachesASleeper(t *testing.T) {
+	t.Parallel()
+	b, invite := moderatorsTab(t, StartFleet(t, "").Pass)
+	ctx, bob := Context(t), Join(t, invite)
+	Check(bob.Sync(ctx))
+	Eventually(t, "the fleet", func() bool { return bob.Status().Fleet.List > 0 })
+	rude, fine := bob.Say(post("Bob", "rude")), bob.Say(post("Bob", "fine"))
+	Check(bob.WaitKept(ctx, fine))
+	bob.Node.Sleep()
+	b.shows("#log p", "rude|fine")
+	b.click("#log .remove")
+	b.click("#remove-dialog .primary")
+	b.click("#members")
+	b.click(listed(bob, "button"))
+	b.setRole("reader")
+	b.shows("dialog", "")
+	bob.Node.Wake()
+	Must(bob.SyncBy(ctx, skein.ByKeepers))
+	equal(t, fmt.Sprint(Must(bob.Message(rude)).Erased, Must(bob.Message(fine)).Void, bob.Status().Role), "true false reader")
 }
 
 func TestChangingARoleStartsAtThePresentOne(t *testing.T) {

@@ -101,7 +101,7 @@ func TestMessagesShowFromBeforeAPurgedFlood(t *testing.T) {
 	mod.Say("one", "two", "three")
 	spammer.Hear(3)
 	spammer.Say(numbered(0, flood)...)
-	hearEntries(t, mod, 3+flood)
+	middle := hearEntries(t, mod, 3+flood)[flood/2]
 	n := startNode(t, mod)
 	n.awaitMessages(mod, 3+flood)
 	b := openTab(t, n.link())
@@ -110,6 +110,8 @@ func TestMessagesShowFromBeforeAPurgedFlood(t *testing.T) {
 	b.shows("#log p", "one|two|three")
 	b.do(chromedp.Reload())
 	b.shows("#log p", "one|two|three")
+	Check(mod.Admin().SetRole(Context(t), spammer.Node.Key(), skein.None, skein.Keep(middle.Post)))
+	b.shows("#log p", "three|A moderator has removed")
 }
 
 func TestARemovedMessageKeepsItsAuthorsName(t *testing.T) {

@@ -20,4 +20,4 @@
 | Enter after a pasted key closed the dialog | Close was the form's button | It asks for the key's role | `TestEnterAfterAPastedKeyAsksForItsRole` |
 
 **Cost.** Each tab makes a request a second for each owned channel in which the user has written. Of a long run of hidden messages the
-window takes 300. If a moderator restores one of the others, it shows only once the page reads that part again.
+window takes 300, and it reads the run again after a change of roles.

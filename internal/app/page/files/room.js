@@ -33,6 +33,7 @@ export class Room {
   #rows = []; // {message, row, name, key}, a run of the log that lacks only hidden messages; key is that of the user's own send
   #looked = new Map(); // ID -> a message of the log outside the window
   #quoted = new WeakMap(); // a quote -> the message that it shows, which may have left both
+  #thinnedAt; // once hidden messages have been left out of the window, the position up to which changes have been read
   #following = true;
   #away; // true from when the reader cannot see the log until they are back at their first unread message
   #missed; // the position after which the window has moved past messages that the reader had not seen
@@ -83,7 +84,10 @@ export class Room {
       const page = await this.#page(side, position);
       for (const message of side === "before" ? page.toReversed() : page) {
         if (!hidden(message)) shown++;
-        else if (messages.length - shown >= MAX_HIDDEN && hidden(messages.at(-1))) messages.pop();
+        else if (messages.length - shown >= MAX_HIDDEN && hidden(messages.at(-1))) {
+          messages.pop();
+          this.#thinnedAt ??= this.#channel.end;
+        }
         messages.push(message);
       }
       if (!page.some(hidden)) break;
@@ -109,6 +113,19 @@ export class Room {
       for (const quote of $("log").querySelectorAll(`.quote[data-id="${message.id}"]`)) quote.classList.remove("sought");
     }
     if (this.#following && this.#hasEarlier && this.#rows.every(({ message }) => hidden(message))) this.#replace(await this.#screenful("before", "end"));
+  }
+
+  /** Reads the window again after a change, if it lacks hidden messages, since one of those may have come to stand. */
+  async #refill() {
+    if (!this.#thinnedAt) return;
+    const { messages } = await this.#get(`/messages?after=${encodeURIComponent(this.#thinnedAt)}&limit=${MAX_SHOWN}`)
+      .catch((error) => (positionLost(error) ? { messages: [{ position: this.#channel.end }] } : Promise.reject(error)));
+    const thinned = indexOf(this.#last) - indexOf(this.#rows[0]?.message.position) >= this.#rows.length;
+    if (thinned && messages.some(({ change }) => change?.keys.length > 0)) {
+      if (this.#following) this.#replace(await this.#screenful("before", "end"));
+      else await this.#relocate();
+    }
+    this.#thinnedAt = messages.at(-1)?.position ?? this.#thinnedAt;
   }
 
   #run(task) {
@@ -196,6 +213,7 @@ export class Room {
       if (this.#away && watched()) await this.#resume();
       await this.#advance();
       await this.#rejudge();
+      await this.#refill();
       this.#adrift = false;
       this.#settle();
       if (this.#channel.synced && this.#last === this.#channel.end) this.#newcomer = false;
