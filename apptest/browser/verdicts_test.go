@@ -20,7 +20,7 @@ func TestAMessageSentDuringAnUnheardBanKeepsItsText(t *testing.T) {
 			n := startNode(t, mod)
 			b := openTab(t, n.link())
 			b.say("hello")
-			mod.Hear(1)
+			b.shows("#log .confirmed", "✓✓")
 			n.call("POST /v1/node/sleep", "")
 			Check(mod.Admin().SetRole(ctx, n.key(), role, skein.Keep()))
 			b.say("see you at six")
