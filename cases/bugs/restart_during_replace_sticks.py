@@ -29,7 +29,8 @@ def seats(fleet):
 def case(net):
     fleet, ann, new = Fleet(net), Node(net).start().create(), Node(net)
     fleet.attach(ann)
-    need(kept(ann, [ann.send(payload(f"m{i}", 50000)) for i in range(100)][-1]), "kept"), sleep(1), ann.ok("POST", "/v1/node/sleep")
+    last = [ann.send(payload(f"m{i}", 50000)) for i in range(100)][-1]
+    need(until(lambda: kept(ann, last), 40), "kept"), sleep(1), ann.ok("POST", "/v1/node/sleep")
     sh("tc", "qdisc", "add", "dev", f"v{new.n}", "root", "tbf", "rate", "2mbit", "burst", "32k", "latency", "100ms")
     address, said = fleet.enrol(new), []
     fleet.start(new), net.spawn(lambda: said.append(operate(fleet, ann, "replace", fleet.keepers[2].key, address)))
