@@ -53,9 +53,6 @@ func (d dice) brief(s *scenario.Scenario, chaos *Chaos) {
 		s.Faults = append(s.Faults, d.destruction(s)...)
 		chaos.GivesUp, chaos.GiveUpAfter = d.Float64(), d.span(100*time.Millisecond, time.Minute)
 	}
-	if s.Introducers == 0 && hasFault(s, scenario.Wipe, scenario.Rollback, scenario.Join) {
-		k.AttachAt = 0 // such an app joins by the first invite, which names no keeper and may name no member that it can meet
-	}
 }
 
 // attaches reports whether the app attaches the fleet to a channel that has none.

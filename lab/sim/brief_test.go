@@ -13,6 +13,8 @@ func TestDrawnSeedsWithBriefSleepers(t *testing.T) { trySeeds(t, briefDrawing, 1
 func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
+		356:   "with no introducer, a phone that joins by an invite from before the attach never meets the others",
+		449:   "the same, in another drawing",
 		589:   "a visitor is not told of heads that their holders trimmed before any keeper had them",
 		849:   "a keeper with a full quota never copies the last messages that its siblings have logged",
 		858:   "two visitors report messages missing that the keepers have trimmed, and the judge finds some owed; it is not traced",
