@@ -51,6 +51,16 @@ func TestAServerThatWasCutOffVouchesForNobody(t *testing.T) {
 	s.expect(!server.channel.IsWitness(server.clock), "it is no witness")
 }
 
+func TestAServerVouchesAgainAWhileAfterItsIntroducerIsBack(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	server, phones := asleepBesideServer(s, 2)
+	s.cut(server)
+	s.wait(3 * time.Minute)
+	s.heal()
+	s.wait(90 * time.Second)
+	s.within(5*time.Second, "a Sync ends", push(s, phones[0]))
+}
+
 func TestAMessageThatHasReturnedIsInTheOutbox(t *testing.T) {
 	s, people, ids := forgotten(t, 3, (*person).backUp)
 	ann := people[0]

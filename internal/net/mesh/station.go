@@ -51,8 +51,8 @@ type station struct {
 	doubted bool
 	// scoutedAt is when one channel last asked for all.
 	scoutedAt mono.Time
-	// lostAt is when it last stopped answering, or 0.
-	lostAt mono.Time
+	// lostAt is when it last stopped answering, or 0, and backAt when it last began again.
+	lostAt, backAt mono.Time
 }
 
 // LostIntroducersAt returns when the first of the group's introducers last stopped answering, if all that ever answered have done so. Otherwise it returns 0.
@@ -66,6 +66,17 @@ func (g *Group) LostIntroducersAt() (at mono.Time) {
 		}
 	}
 	return at
+}
+
+// IntroducedSince returns since when one of the group's introducers has answered, or mono.Never if none does.
+func (g *Group) IntroducedSince() mono.Time {
+	since := mono.Never
+	for _, v := range g.rendezvous.visits {
+		if v.state == Reachable {
+			since = min(since, v.backAt)
+		}
+	}
+	return since
 }
 
 // Reachability returns what the node knows of the introducer at addr.
@@ -153,6 +164,9 @@ func (n *Node) setReachability(now mono.Time, s *station, state Reachability) {
 		return
 	}
 	back := s.state == Unreachable
+	if back {
+		s.backAt = now
+	}
 	if s.state = state; state == Unreachable {
 		n.mapping.misses = 0
 	}

@@ -138,12 +138,15 @@ func (s *Syncer) lostLastLink(now mono.Time) {
 }
 
 // noticeCut is called at each new link. A server that has lost its introducers since the last, and has heard no neighbour
-// since then, was probably cut off itself. Its old links may not have timed out yet.
+// since then, was probably cut off itself. Its old links may not have timed out yet. It has been in touch since one was back.
 func (s *Syncer) noticeCut(now mono.Time, newcomer *mesh.Peer) {
-	at := s.member.CutOffAt()
+	at, until := s.member.CutOffAt()
 	heard := func(p *mesh.Peer) bool { return p != newcomer && p.Heard > at }
 	if at > s.inTouchAt && s.member.Public() && !slices.ContainsFunc(s.member.Peers(), heard) {
-		s.witnessAt, s.stayed, s.linkedAt = mono.Never, false, now
+		if until != mono.Never {
+			until = until.Add(witnessAfter)
+		}
+		s.witnessAt, s.stayed, s.linkedAt = max(s.witnessAt, until), false, now
 		s.Request(now)
 	}
 	s.inTouchAt = now

@@ -38,8 +38,8 @@ type Member interface {
 	Public() bool
 	// MissesServer reports whether a public member, or one that the invite names, has no link.
 	MissesServer() bool
-	// CutOffAt returns when the member last lost all its introducers, or 0.
-	CutOffAt() mono.Time
+	// CutOffAt returns when the member last lost all its introducers, or 0, and when one was back, or mono.Never.
+	CutOffAt() (at, until mono.Time)
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
 	// Noting reports whether a new neighbour's name is on its way to the disk. AnswerHeld is called when it has got there.
