@@ -55,15 +55,13 @@ type station struct {
 	lostAt, backAt mono.Time
 }
 
-// LostIntroducersAt returns when the first of the group's introducers last stopped answering, if all that ever answered have done so. Otherwise it returns 0.
+// LostIntroducersAt returns when the last of the group's introducers stopped answering, if all that ever answered have done so. Otherwise it returns 0.
 func (g *Group) LostIntroducersAt() (at mono.Time) {
 	for _, v := range g.rendezvous.visits {
 		if v.lostAt == 0 && v.state == Reachable {
 			return 0
 		}
-		if v.lostAt != 0 && (at == 0 || v.lostAt < at) {
-			at = v.lostAt
-		}
+		at = max(at, v.lostAt)
 	}
 	return at
 }

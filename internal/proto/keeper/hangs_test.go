@@ -78,3 +78,17 @@ func TestALinkedMemberIsToldOfARefusalAtOnce(t *testing.T) {
 	w.hold, ann.phone.onEvent = nil, func(e engine.Event) { told = told || e.Kind == engine.StatusChanged && ann.FleetRefusal() != nil }
 	w.within(100*time.Millisecond, "the event", func() bool { return told })
 }
+
+func TestAMemberThatIsBannedWhileAwayStaysOnTheRoll(t *testing.T) {
+	w := newOwnedWorld(t)
+	bob, cat := w.enter(w.newNode()), w.enter(w.newNode())
+	w.sleep(cat)
+	before, _ := bob.Unserved()
+	w.setRole(cat.phone.Key(), record.None)
+	w.sleep(bob)
+	bob.wakeUp(true)
+	w.run(time.Minute)
+	if after, _ := bob.Unserved(); after != before {
+		t.Errorf("a leaver would wait for %d members, and not %d", after, before)
+	}
+}

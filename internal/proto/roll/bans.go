@@ -10,30 +10,25 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 )
 
-// A member that has no role in an owned channel counts as having left. If it gets one, its own word overrules that.
-
-// Bans is the part of an owned.Guard that knows who those are.
+// Bans is the part of an owned.Guard that knows who has no role.
 type Bans interface {
 	MayBan() bool
 	Banned(key wire.Key) bool
 }
 
-// Bar takes such a neighbour.
+// Bar counts a neighbour that has no role in an owned channel as having left. If it gets one, its own word overrules that.
 func (k *Keeper) Bar(now mono.Time, p *mesh.Peer) {
-	k.bar(idOf(p))
-	k.settle(now)
-}
-
-func (k *Keeper) bar(id link.MemberID) {
+	id := idOf(p)
 	name := frame.Name{ID: id, Tenure: frame.Left}
 	if e := k.find(id); e != nil {
 		name.Turn = e.Turn
 	}
 	k.hear(name)
+	k.settle(now)
 }
 
-// ReviewBans notes the neighbours' keys, which their IDs do not show, and bars the absent members that are banned.
-func (k *Keeper) ReviewBans(now mono.Time, bans Bans) {
+// NoteKeys notes the neighbours' keys, which their IDs do not show.
+func (k *Keeper) NoteKeys(now mono.Time, bans Bans) {
 	if !bans.MayBan() || k.Crowd {
 		return
 	}
@@ -42,12 +37,15 @@ func (k *Keeper) ReviewBans(now mono.Time, bans Bans) {
 			e.Key, k.unsaved = p.Key, true
 		}
 	}
-	for _, e := range slices.Clone(k.Members) {
-		if e.Key != (wire.Key{}) && k.misses(e) && bans.Banned(e.Key) {
-			k.bar(e.ID)
-		}
-	}
 	if k.unsaved {
 		k.settle(now)
 	}
+}
+
+// AbsentWithRoles is Absent without the members that are banned at this moment. They stay on the roll, since a ban may be undone.
+func (k *Keeper) AbsentWithRoles(bans Bans) []link.Contact {
+	return slices.DeleteFunc(k.Absent(), func(c link.Contact) bool {
+		e := k.find(c.ID)
+		return bans.MayBan() && e != nil && e.Key != (wire.Key{}) && bans.Banned(e.Key)
+	})
 }
