@@ -34,12 +34,12 @@ def case(net):
             f.seek(-1000, os.SEEK_END), f.write(b"zzzz")
     for k in a, b, c:
         fleet.start(k)
-    bob.start(), need(until(lambda: ready(fleet), 60, 1), "ready")
+    bob.start(), need(until(lambda: all(s and s["ready"] + s["filling"] == s["seats"] for s in statuses(fleet)), 60, 1), "compared")
     control or need(until(lambda: (s := bob.status())["missing"] or s["skipped"], 30), "missing")
-    bob.ok("POST", "/give-up"), need(kept(bob, bob.send("going on")), "kept by the two"), fleet.command("accept-loss")
+    bob.ok("POST", "/give-up"), (by_two := kept(bob, bob.send("going on"))), fleet.command("accept-loss")
     until(lambda: not statuses(fleet)[0]["broken"], 70, 1), c.kill()
     id = bob.send("again")
     got = until(lambda: kept(bob, id), 15)
-    return got, f"kept: {got}; the status has {seats(fleet)}"
+    return by_two and got, f"kept by the two sound keepers: {by_two}; kept without one of them: {got}; the status has {seats(fleet)}"
 
 launch(case)

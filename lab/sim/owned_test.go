@@ -88,3 +88,11 @@ func TestNewcomerReadsLongBeforeItHasTheListOf20000(t *testing.T) {
 		})
 	}
 }
+
+// In the first a try follows a void one. In the second, a sync of one segment was credited to another.
+func TestSeedsThatTheJudgeOnceMisread(t *testing.T) {
+	t.Run("void", func(t *testing.T) {
+		trySeed(t, Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}, 1870)
+	})
+	t.Run("segment", func(t *testing.T) { trySeed(t, Drawing{Size: 1, Keepers: true, MockCiphers: true}, 46732460) })
+}

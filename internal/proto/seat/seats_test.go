@@ -225,10 +225,17 @@ func TestNoInterleavingHidesAKeptMessage(t *testing.T) {
 	long.Skip(t)
 	kept := 0
 	for seed := range uint64(600) {
-		kept += interleave(t, seed)
+		kept += interleave(t, seed, false)
 	}
 	if kept < 50_000 {
 		t.Errorf("only %d messages were kept", kept)
+	}
+}
+
+func TestFaultsAtOneSeatNeverNeedTheOperator(t *testing.T) {
+	long.Skip(t)
+	for seed := range uint64(600) {
+		interleave(t, seed, true)
 	}
 }
 
@@ -247,14 +254,20 @@ func excuseSuspicions(w *world) {
 	}
 }
 
-func interleave(t *testing.T, seed uint64) (kept int) {
+func interleave(t *testing.T, seed uint64, oneSeat bool) (kept int) {
 	w := newWorld(t, seed, 3)
 	seated, snapshots := slices.Clone(w.keepers), map[*keeper]disk{}
 	receipts, denials := make([]map[word]bool, 1), make([]map[word]bool, 1) // by height, which begins at 1
 	var hurt *keeper                                                        // whose disk is lost or old, until it is ready again
 	calm, share := 12<<w.rand.IntN(4), 0.2+0.8*w.rand.Float64()
+	if oneSeat {
+		w.run(time.Second)
+	}
 	for range 600 {
 		seat := w.rand.IntN(3)
+		if oneSeat {
+			seat, share = int(seed%3), 1
+		}
 		switch k, fault := seated[seat], w.rand.IntN(calm); {
 		case fault == 0:
 			k.seats = nil
@@ -279,7 +292,9 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 			seated[seat] = hurt
 		}
 		w.turn(time.Duration(w.rand.Int64N(int64(time.Second))), share)
-		excuseSuspicions(w)
+		if !oneSeat {
+			excuseSuspicions(w)
+		}
 		if hurt != nil && hurt.seats != nil && hurt.seats.where(func(_ fleet.Shard, sh *shard) bool { return sh.stage == ready }) == 1<<fleet.Shards-1 && hurt.record.Whole == hurt.seats.record.Whole {
 			hurt = nil
 		}
@@ -313,7 +328,9 @@ func interleave(t *testing.T, seed uint64) (kept int) {
 		}
 	}
 	for range 5 {
-		excuseSuspicions(w)
+		if !oneSeat {
+			excuseSuspicions(w)
+		}
 		w.run(time.Second)
 	}
 	for _, k := range seated {
