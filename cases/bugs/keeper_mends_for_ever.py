@@ -35,7 +35,7 @@ def case(net):
     for k in a, b, c:
         fleet.start(k)
     bob.start(), need(until(lambda: all(s and s["ready"] + s["filling"] == s["seats"] for s in statuses(fleet)), 60, 1), "compared")
-    control or need(until(lambda: (s := bob.status())["missing"] or s["skipped"], 30), "missing")
+    control or (need(until(lambda: statuses(fleet)[0]["broken"], 30, 1), "damaged"), until(lambda: (s := bob.status())["missing"] or s["skipped"], 60))
     bob.ok("POST", "/give-up"), (by_two := kept(bob, bob.send("going on"))), fleet.command("accept-loss")
     until(lambda: not statuses(fleet)[0]["broken"], 70, 1), c.kill()
     id = bob.send("again")

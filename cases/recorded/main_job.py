@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""main_job.py SKEIN SEED [secs=45,rate=300,phones=50,settle=150,trip=MS,owned,hasty,nat]. Runs from cases/recorded/.
+"""main_job.py SKEIN SEED [secs=45,rate=300,phones=50,settle=150,trip=MS,owned,hasty,nat,steady]. Runs from cases/recorded/.
 One channel, three keepers, 10-20% loss into each phone, and kills of phones and of one keeper at a time. The odd phones never stay
 awake for over 5 s, cold starts included, also while the run settles. With `hasty` they sleep as soon as Sync returns.
 Each phone's app is a process that records what it sends and gets. The record is then checked."""
@@ -183,10 +183,20 @@ def case(net):
     [p.kill() for p in P], open(net.folder + "/go", "w").close()  # so that each node is its app's child
     T = lambda: now() - t0 - 6
     def faults():
-        while sleep(max(0, -T()) + r.uniform(5, 10)) or T() < SECS:
+        while sleep(max(0, -T()) + r.uniform(5, 10)) or T() < SECS and "steady" not in M:
             k = r.choice(fleet.keepers)
             kills.append(round(T())), k.kill(), sleep(r.uniform(1, 8)), fleet.start(k)
-    net.spawn(faults), sleep(12)
+    def gauges():
+        cpu = lambda pid: sum(map(int, open(f"/proc/{pid}/stat").read().split()[13:15]))
+        last, t = collections.Counter(), now()
+        while not sleep(10):
+            used = {s.pid: cpu(s.pid) for s in getattr(net, "switches", [])}
+            busy, last, t = max([(u - last[k]) / (now() - t) for k, u in used.items()] + [0]), used, now()
+            drops = sum(int(w.split(",d")[1].rstrip(")")) for w in sh("ss", "-0am").split() if ",d" in w)
+            out = net.inside(intro.ns, lambda: subprocess.run([net.binary, "fleet", "status", fleet.dir, "--json"], capture_output=True)).stdout
+            seats = [(s := k["status"]) and {f: s[f] for f in ("ready", "filling", "waiting", "stuck", "behind", "load") if s.get(f)} for k in json.loads(out or "{}").get("keepers", [])]
+            print(f"    {T():.0f}s busiest switch {busy:.0f}%, drops {drops}; pressure", *(k + open("/proc/pressure/" + k).read().split()[1][5:] for k in ("cpu", "io")), seats)
+    net.spawn(faults), net.spawn(gauges), sleep(12)
     for tick in itertools.count():
         S = [json.load(open(p.dir + ".now")) for p in P]
         total = sum(s[1] for s in S)

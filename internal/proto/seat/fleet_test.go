@@ -19,6 +19,9 @@ var operator = ed25519.NewKeyFromSeed(make([]byte, 32))
 
 // world is a fleet whose calls, answers, fetches and writes each wait until the test lets them happen.
 type world struct {
+	// stalled keeps all bundles from being copied.
+	stalled bool
+
 	t       *testing.T
 	now     mono.Time
 	rand    *rand.Rand
@@ -147,7 +150,7 @@ func (k *keeper) Save(r Record, done func(mono.Time, error)) {
 func (k *keeper) Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID) {
 	other := k.w.keepers[from.Key[0]-1]
 	k.later(other, func() {
-		k.store(channel, slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return !other.Has(channel, id) })...)
+		k.store(channel, slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return k.w.stalled || !other.Has(channel, id) })...)
 	})
 }
 
@@ -155,7 +158,7 @@ func (k *keeper) Want(channel wire.ChannelID, heads []wire.ID) Want { return Wan
 
 func (k *keeper) Supply(w Want, _ int) (bundles [][]byte, _ []wire.ID) {
 	for _, id := range w.IDs {
-		if k.Has(w.Channel, id) && !k.w.long {
+		if k.Has(w.Channel, id) && !k.w.long && !k.w.stalled {
 			bundles = append(bundles, append(wire.AppendID(nil, id), make([]byte, 64)...))
 		}
 	}

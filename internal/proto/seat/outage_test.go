@@ -43,3 +43,22 @@ func TestAReadyKeeperIsInformedByOneWholeSibling(t *testing.T) {
 		t.Error("only the keeper that has run throughout should be informed")
 	}
 }
+
+func TestARollbackBesideALaggingKeeperAndARefillIsReported(t *testing.T) {
+	w, a, b, _ := trio(t)
+	w.run(time.Second)
+	snapshot, later := a.clone(), wire.ID{Height: 2}
+	a.store(room, later)
+	b.store(room, later)
+	w.stalled = true
+	w.run(2 * time.Second)
+	b.disk = emptyDisk()
+	b.start()
+	w.run(2 * time.Second)
+	a.disk = snapshot
+	a.start()
+	w.stalled = false
+	if w.run(10 * time.Second); b.seats.Status(w.now).Stuck == 0 {
+		t.Errorf("the loss is hidden: %+v", b.seats.Status(w.now))
+	}
+}

@@ -127,7 +127,8 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	// One that has lost a seat lets go on this word, and may hold what no sibling does.
 	r.ready &= s.where(func(i fleet.Shard, _ *shard) bool { return p.seats.has(i) || p.ended && p.owing[i] == 0 })
 	r.whole, r.unused = s.where(s.whole), s.record.Unused
-	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast || s.vouched(i, sh) })
+	lagging := s.lagging()
+	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.vouched(i, sh) })
 	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
 	size := 0

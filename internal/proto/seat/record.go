@@ -16,7 +16,7 @@ type Record struct {
 	List []byte `json:"list"`
 	// Whole has, for each shard, the Since of the seat in which this disk has been ready, or 0.
 	Whole [fleet.Shards]uint64 `json:"whole"`
-	// Vouched has the same for a seat that this disk has been filling while both siblings were ready, and one abreast.
+	// Vouched has the same for a seat that this disk has been filling while both siblings were ready and abreast.
 	// What its predecessor had kept was on both of them then, so no later restart puts that in doubt.
 	Vouched [fleet.Shards]uint64 `json:"vouched,omitzero"`
 	// Birth tells the folder from a copy of it, or is 0.

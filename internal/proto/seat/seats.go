@@ -248,7 +248,7 @@ func (s *Seats) advance(now mono.Time) {
 				s.record.Whole[i], s.record.Vouched[i], s.saveAt = sh.since, 0, now
 			}
 		}
-		if a, b := sh.siblings[0], sh.siblings[1]; sh.stage == filling && !s.whole(i, sh) && !s.vouched(i, sh) && (a.ready & b.ready & (a.abreast | b.abreast)).has(i) {
+		if a, b := sh.siblings[0], sh.siblings[1]; sh.stage == filling && !s.whole(i, sh) && !s.vouched(i, sh) && (a.ready & b.ready & a.abreast & b.abreast).has(i) {
 			s.record.Vouched[i], s.saveAt = sh.since, now
 		}
 	}

@@ -81,6 +81,18 @@ func (s *Seats) noteUnpaid(p *peer) {
 	}
 }
 
+// lagging returns the shards in which this keeper is still fetching what a sibling has told of.
+func (s *Seats) lagging() (set shardSet) {
+	for _, p := range s.peers {
+		for channel, d := range p.debts {
+			if d.overdue {
+				set |= 1 << fleet.ShardOf(channel)
+			}
+		}
+	}
+	return set
+}
+
 // noteTouch follows a report that has ended a sibling's feed.
 func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
 	p.readAt = sentAt
