@@ -21,11 +21,11 @@ func withVoidDraft(t *testing.T) (mod, bob *Member, void skein.Sent) {
 func TestOnlyItsAuthorGetsTheTextOfAVoidMessage(t *testing.T) {
 	t.Parallel()
 	mod, bob, void := withVoidDraft(t)
-	if own, other := Must(bob.Message(void.ID)), Must(mod.Message(void.ID)); !own.Void || string(own.Payload) != "draft" || other.Payload != nil || bob.Hear(1)[0].Payload != nil {
+	if own, other := Must(bob.Message(void.ID)), Must(mod.Message(void.ID)); !own.Void || string(own.VoidText) != "draft" || own.Payload != nil || other.VoidText != nil || other.Payload != nil || bob.Hear(1)[0].Payload != nil {
 		t.Fatalf("the author gets %+v, and the moderator %+v", own, other)
 	}
 	Check(mod.Admin().Redact(Context(t), void.Post))
-	Eventually(t, "the erasure", func() bool { m := Must(bob.Message(void.ID)); return m.Erased && m.Payload == nil })
+	Eventually(t, "the erasure", func() bool { m := Must(bob.Message(void.ID)); return m.Erased && m.VoidText == nil })
 }
 
 func TestRetryOfAVoidMessageSaysSoAndANewKeySendsIt(t *testing.T) {
@@ -37,7 +37,7 @@ func TestRetryOfAVoidMessageSaysSoAndANewKeySendsIt(t *testing.T) {
 	if retry := Must(bob.Submit(ctx, "key", []byte("draft"))); retry.ID != void.ID || !retry.Void {
 		t.Fatalf("a retry gives %+v", retry)
 	}
-	text := Must(bob.Message(void.ID)).Payload
+	text := Must(bob.Message(void.ID)).VoidText
 	id := Must(bob.Send(ctx, "new key", text))
 	Check(bob.WaitConfirmed(ctx, id))
 	if retry, m := Must(bob.Submit(ctx, "new key", text)), Must(mod.Message(id)); retry.Void || m.Repeat || string(m.Payload) != "draft" {

@@ -64,7 +64,7 @@ func TestAnAuthorGetsItsVoidMessageAndItsInvitesRole(t *testing.T) {
 	Check(mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Reader, skein.Drop(mod.Hear(1)[0].Post), skein.Keep()))
 	Eventually(t, "the mute", func() bool { return bob.State(id) == skein.Void })
 	void := c.want(200, fmt.Sprint("GET ", path, "/messages/", id), "")
-	equal(t, fmt.Sprint(void["state"], " ", void["payload"]), "void ZHJhZnQ=")
+	equal(t, fmt.Sprint(void["state"], " ", void["payload"], void["void_text"]), "void ZHJhZnQ=")
 	equal(t, c.want(200, "GET "+path+"/invite", "")["role"], "writer")
 }
 

@@ -128,7 +128,7 @@ class Inbox:
             return
         if not message.get("void"):
             self.add(channel, message, me)
-        elif message["author"] == me and (text := base64.b64decode(self.fetch(channel, message["id"]).get("payload", ""))):
+        elif message["author"] == me and (text := base64.b64decode(self.fetch(channel, message["id"]).get("void_text", ""))):
             if self.db.execute("INSERT OR IGNORE INTO drafts VALUES (?, ?, ?, '', 'void')", (message["post"], channel, text)).rowcount:
                 print("a mute or ban has made your message void:", text, file=sys.stderr)
 

@@ -6,3 +6,4 @@
 - **Fix.** The chat watches its user's lines, and prints each that turns void. A pipe then exits 1. See [the design](../telling-an-author.md).
 - **Test.** Seen to fail before: `TestTheAuthorOfAVoidLineIsTold`, `TestOnlyItsAuthorGetsTheTextOfAVoidMessage`.
 - **Cost.** In an owned channel the chat keeps 20,000 IDs at most, and reads those messages again at each change that names its key.
+- **A wrong first form.** The text first came back in `Payload`. An app that follows bd7c819's manual copies that after a change, and so kept void texts (`cases/promises/documented_phone_app.py`). It now has a field of its own.

@@ -70,7 +70,7 @@ func (r *Room) judge(line *ownLine) {
 	change := -1
 	if line.void = m.Void; m.Void {
 		change = 1
-		m.Void = false // the author gets its text
+		m.Void, m.Payload = false, m.VoidText
 		r.Note("a mute or ban has made your line void, so nobody sees it; send it again once you may write: %s", Printable(*postOf(m).Text))
 	}
 	if line.owed {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -86,6 +87,9 @@ func getMessage(w http.ResponseWriter, r *http.Request, c *skein.Channel) error 
 	start := []byte("{")
 	if c.Kept(id) {
 		start = append(start, `"kept":true,`...)
+	}
+	if m.VoidText != nil {
+		start = fmt.Appendf(start, `"void_text":"%s",`, base64.StdEncoding.EncodeToString(m.VoidText))
 	}
 	_, _ = w.Write(append(appendFields(fmt.Appendf(start, `"state":"%s",`, c.State(id)), m), "}\n"...))
 	return nil

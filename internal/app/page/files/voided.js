@@ -47,7 +47,7 @@ async function judgeIn(channel) {
   for (const { id, post } of messages) {
     if (settled.has(post)) continue; // also by another try of that send
     settled.add(post);
-    const known = found.get(channel)?.get(id) ?? decode((await get(id)).payload ?? "");
+    const known = found.get(channel)?.get(id) ?? decode((await get(id)).void_text ?? "");
     posts.set(id, known);
   }
   found.set(channel, posts);
