@@ -1,0 +1,31 @@
+# A second reading of the tests changed since bd7c819
+
+A model that wrote none of the changes read them, up to 9fe0bc5c. Two existing checks had become looser. Both are repaired.
+
+| Change | Verdict |
+| --- | --- |
+| `TestNoInterleavingHidesAKeptMessage` sends `accept-loss` | **Looser.** Without that, 578 of 600 seeds end unhealed, though none hides a message. It passed a planted false alarm. The reader's `TestFaultsAtOneSeatNeverNeedTheOperator` now catches that. |
+| `apps_check.py` counts `partial` acts | **Looser,** since a refused ban signs nothing. Now narrowed. |
+| Stuck keepers may miss a ban | A new check was withdrawn, with a reason. Now documented. |
+| A vanished member may cost 40 links, not 20 | A new test's bound was raised. The cost is recorded. |
+| A void message's retry sends nothing | A new test, reversed to fit released promises |
+| `udp-blocked` judges its targets | Stricter |
+| Simulated `accept-loss` forfeits promises only after two losses | Stricter |
+| `lost_packet_fails_all_syncs` | Justified: it contradicted a promise. It passes. |
+| `new_limit_cannot_free_disk`, `read_only_start_during_trim` | As strict. Both pass. |
+| Keepers pass a message only on a member's word | Replaced, with the same limits |
+| The judge: void tries, segments' marks, keepers' gaps | Justified. The first two now have pinned seeds. |
+| `ErrBusy` for a trimmed answer; another keeper's tunnel | As strict |
+| Browser waits; `restart_during_replace_sticks` | Only their setup changed. |
+| `keeper_mends_for_ever` | The verdict is as strict, but **its one run missed its setting.** |
+| `open.txt` | Seven fixed cases were still listed, and are now struck. `new_keepers_push_old_message`, a known bug, was struck and listed again. It passed one run. |
+
+No older pinned seed changed, and no test from bd7c819 gained an expected-failure mark. A scan found no new test without an assertion. New skips concern root, file dates and long tests. Other copied cases equal their originals, except that `main_job.py` lacks an option and diagnostics.
+
+## Left to do
+
+- Make `keeper_mends_for_ever` reach its setting. `cases/run` accepts any exit of an open case, so CI will not notice.
+- `vouched_refill_hides_rollback` cuts a keeper off, where the tester's copy slows it. Keep both triggers.
+- Add the testers' `upgraded_keeper_never_gets_long_record`, `backup_takes_older_second_device` and `format5_from_now_fetches_all_history`.
+- Pin a seed for the keepers' gaps (5088b2b1). Three drawn suites with keepers pass without that excuse.
+- Record the 578 of 600 as a cost of the rollback fix.
