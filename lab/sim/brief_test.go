@@ -21,6 +21,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 		9109:  "with a quota that is never lifted, phones whose wakes are all cold lack messages",
 		9142:  "a visitor is never told of two IDs that the keepers have passed",
 		9202:  "it is not traced",
+		9265:  "the same as 9109",
 		50084: "phones whose wakes are all cold, and under 3 s, never come level at up to 32% loss, after the keepers have lost the channel",
 		50193: "with a full quota, two visitors never get all that the others hold",
 		50197: "with a full quota, messages that other members hold are never confirmed",
