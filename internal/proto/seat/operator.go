@@ -51,6 +51,11 @@ type Usage struct {
 	// Pushed counts the pushes that the gateway has taken since the start, and PushesPutOff those that it could not take then.
 	Pushed       uint64 `json:"pushed"`
 	PushesPutOff uint64 `json:"pushes_put_off"`
+	// PushesRefused counts those of the latter that it will not take as things stand, and PushesGone those that have ended a subscription.
+	PushesRefused uint64 `json:"pushes_refused"`
+	PushesGone    uint64 `json:"pushes_gone"`
+	// PushError is the cause of the last failure, until a push succeeds a minute or more after it.
+	PushError string `json:"push_error,omitempty"`
 	// Stored counts the messages that have entered its logs since the start.
 	Stored uint64 `json:"stored"`
 	session.Load
