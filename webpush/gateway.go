@@ -3,16 +3,21 @@ package webpush
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/format/pushbody"
@@ -22,6 +27,8 @@ import (
 const (
 	// postTimeout bounds one request. The push is then tried again.
 	postTimeout = 5 * time.Second
+	// dialTimeout is shared among the gateway's addresses. A dial that outlasts its request serves the next.
+	dialTimeout = 10 * time.Second
 	// timeToLive is for how many seconds a gateway holds a push for a phone that is off.
 	timeToLive = "86400"
 	// idleConnections lets each of a keeper's posts keep its connection.
@@ -33,6 +40,9 @@ type Gateway struct {
 	base   *url.URL
 	token  string
 	client *http.Client
+	// proxy is the one that HTTPS_PROXY names, or nil. Each request that gets no answer changes whether it is used.
+	proxy   *url.URL
+	proxied atomic.Bool
 }
 
 // NewGateway returns the gateway whose endpoints lie under a URL. Token, unless empty, is sent as a bearer token.
@@ -41,11 +51,28 @@ func NewGateway(address, token string) (*Gateway, error) {
 	if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || base.User != nil || base.RawQuery+base.Fragment != "" {
 		return nil, errors.New("the push gateway is no URL like https://push.example.org/, with no password or query") // it may hold a secret
 	}
-	return &Gateway{base, strings.TrimSpace(token), &http.Client{
+	g := &Gateway{base: base, token: strings.TrimSpace(token)}
+	if base.Scheme == "https" { // a proxy could read the token otherwise
+		g.proxy, _ = http.ProxyFromEnvironment(&http.Request{URL: base}) // without one it posts directly
+	}
+	g.client = &http.Client{
 		Timeout:       postTimeout,
-		Transport:     &http.Transport{ForceAttemptHTTP2: true, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
+		Transport: &http.Transport{
+			Proxy: g.currentProxy, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout,
+			ForceAttemptHTTP2: true, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute,
+			// A request that times out leaves an HTTP/2 connection in use, so only a ping finds a dead one.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: postTimeout, PingTimeout: postTimeout},
+		},
+	}
+	return g, nil
+}
+
+func (g *Gateway) currentProxy(*http.Request) (proxy *url.URL, _ error) {
+	if g.proxied.Load() {
+		proxy = g.proxy
+	}
+	return proxy, nil
 }
 
 // Accepts implements push.Gateway.
@@ -57,27 +84,63 @@ func (g *Gateway) Accepts(target push.Target) bool {
 }
 
 // Post implements push.Gateway. A sibling with another gateway may have accepted the target, so it is checked again.
-func (g *Gateway) Post(p push.Push) push.Outcome {
+func (g *Gateway) Post(p push.Push) push.Result {
 	if !g.Accepts(p.Target) {
-		return push.Later
+		return push.Result{Outcome: push.Refused, Cause: "an endpoint is not at this keeper's gateway"}
 	}
-	switch status, err := g.post(p); {
-	case err == nil && status/100 == 2:
-		return push.Sent
-	case status == http.StatusNotFound || status == http.StatusGone:
-		return push.Gone
+	a, err := g.post(p)
+	if a.status == http.StatusRequestEntityTooLarge { // one that passes pushes on may have less room than Web Push asks for
+		p.Text = p.ShortText()
+		a, err = g.post(p)
 	}
-	return push.Later
+	if err != nil {
+		return push.Result{Outcome: push.Unanswered, Cause: cmp.Or(errors.Unwrap(err), err).Error()} // the outer error quotes the endpoint
+	}
+	return a.result()
 }
 
-func (g *Gateway) post(p push.Push) (status int, err error) {
+// answer is the gateway's to one request.
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (a answer) result() push.Result {
+	r := push.Result{Outcome: push.Later, Wait: a.retryAfter(), Cause: fmt.Sprintf("the gateway answers %d %s", a.status, http.StatusText(a.status))}
+	switch {
+	case a.status/100 == 2:
+		return push.Result{Outcome: push.Sent}
+	case a.status == http.StatusNotFound || a.status == http.StatusGone:
+		r.Outcome, r.Cause = push.Gone, r.Cause+", which ends a subscription"
+	case a.status/100 == 4 && a.status != http.StatusTooManyRequests && a.status != http.StatusRequestTimeout:
+		r.Outcome = push.Refused
+	}
+	return r
+}
+
+// retryAfter measures a date by the gateway's own clock.
+func (a answer) retryAfter() time.Duration {
+	text := a.header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	then, _ := http.ParseTime(text) // one that cannot be read is long past
+	now, err := http.ParseTime(a.header.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return max(0, then.Sub(now))
+}
+
+func (g *Gateway) post(p push.Push) (answer, error) {
 	body, err := pushbody.Encrypt(p.PublicKey, p.Auth, p.Text)
 	if err != nil {
-		return 0, err
+		return answer{}, err
 	}
 	request, err := http.NewRequest(http.MethodPost, p.Endpoint, bytes.NewReader(body))
 	if err != nil {
-		return 0, err
+		return answer{}, err
 	}
 	// The topic lets a channel's later push replace one that still waits, and links no two devices.
 	topic := hmac.New(sha256.New, p.Auth)
@@ -86,16 +149,22 @@ func (g *Gateway) post(p push.Push) (status int, err error) {
 		"Content-Encoding": {"aes128gcm"}, "Content-Type": {"application/octet-stream"},
 		"Ttl": {timeToLive}, "Urgency": {"high"}, "Topic": {base64.RawURLEncoding.EncodeToString(topic.Sum(nil)[:12])},
 	}
+	return g.do(request)
+}
+
+func (g *Gateway) do(request *http.Request) (answer, error) {
 	if g.token != "" {
 		request.Header.Set("Authorization", "Bearer "+g.token)
 	}
+	proxied := g.proxied.Load()
 	response, err := g.client.Do(request)
 	if err != nil {
-		return 0, err
+		g.proxied.Store(!proxied)
+		return answer{}, err
 	}
 	defer response.Body.Close()
-	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, 1<<16)) // only so that the connection can be used again
-	return response.StatusCode, nil
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16)) // the status stands without it
+	return answer{response.StatusCode, response.Header, body}, nil
 }
 
 // Close closes the idle connections.

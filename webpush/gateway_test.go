@@ -49,7 +49,7 @@ func TestStatusesBecomeOutcomesAndNoRedirectIsFollowed(t *testing.T) {
 	defer server.Close()
 	g, _ := NewGateway(server.URL, "token\n")
 	for status, want := range map[string]push.Outcome{"201": push.Sent, "410": push.Gone, "429": push.Later, "503": push.Later, "307": push.Later} {
-		if got := g.Post(push.Push{Target: target(server.URL + "/" + status)}); got != want {
+		if got := g.Post(push.Push{Target: target(server.URL + "/" + status)}); got.Outcome != want {
 			t.Errorf("%s gave %v", status, got)
 		}
 	}

@@ -14,12 +14,12 @@ type pushService keeperHost
 
 func (*pushService) Accepts(pushes.Target) bool { return true }
 
-func (k *pushService) Post(p pushes.Push) pushes.Outcome {
+func (k *pushService) Post(p pushes.Push) pushes.Result {
 	run, room := k.fleet.run, k.fleet.rooms[p.Channel]
 	phone, _ := strconv.Atoi(p.Endpoint)
 	entry, err := k.node.Channel(p.Channel).Get(p.ID)
 	if err != nil {
-		return pushes.Sent // it has been trimmed since
+		return pushes.Result{Outcome: pushes.Sent} // it has been trimmed since
 	}
 	seq, at := room.lineage.number(p.ID, plan.Identify(run.scenario.Seed, room.index, textOf(room.box, entry.Message))), k.clock
 	wrong := (*keeperHost)(k).checkPush(room, phone, entry.Message)
@@ -31,7 +31,7 @@ func (k *pushService) Post(p pushes.Push) pushes.Outcome {
 		}
 		return wrong
 	})
-	return pushes.Sent
+	return pushes.Result{Outcome: pushes.Sent}
 }
 
 // subscribe follows an attachment.

@@ -53,6 +53,10 @@ var keeperFigures = []figure[skein.KeeperStatus]{
 		func(s skein.KeeperStatus) float64 { return float64(s.Pushed) }},
 	{"skein_keeper_pushes_put_off_total", "Pushes that the gateway could not take, and that are tried again.",
 		func(s skein.KeeperStatus) float64 { return float64(s.PushesPutOff) }},
+	{"skein_keeper_pushes_refused_total", "Those of the pushes put off that the gateway will not take as things stand, as with a bad token.",
+		func(s skein.KeeperStatus) float64 { return float64(s.PushesRefused) }},
+	{"skein_keeper_pushes_gone_total", "Pushes whose endpoints were gone, which has ended their subscriptions.",
+		func(s skein.KeeperStatus) float64 { return float64(s.PushesGone) }},
 	{"skein_disk_failing", "1 while the node's disk is full or failing.",
 		func(s skein.KeeperStatus) float64 { return flag(s.DiskError != "") }},
 }

@@ -160,6 +160,8 @@ func Describe(s *seat.Status) string {
 		return "waiting for another keeper to confirm its list"
 	case s.Seats == 0:
 		return "without seats"
+	case s.PushError != "":
+		return "ready, but a push has failed: " + s.PushError
 	}
 	return "ready"
 }

@@ -147,7 +147,9 @@ func (h *host) Usage() seat.Usage {
 	if _, _, fault := k.node.Disk(); fault != nil {
 		usage.DiskError = fault.Error()
 	}
-	usage.Pushed, usage.PushesPutOff = k.node.Pushes()[push.Sent], k.node.Pushes()[push.Later]
+	pushes := k.node.Pushes().Outcomes
+	usage.Pushed, usage.PushesPutOff = pushes[push.Sent], pushes[push.Later]+pushes[push.Unanswered]+pushes[push.Refused]
+	usage.PushesRefused, usage.PushesGone, usage.PushError = pushes[push.Refused], pushes[push.Gone], k.node.Pushes().Cause
 	usage.Stored, usage.Load = k.stored, k.node.Load()
 	return usage
 }

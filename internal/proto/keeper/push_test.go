@@ -18,6 +18,7 @@ type gateway struct {
 	taken    map[string][]wire.ID
 	outcomes map[string]push.Outcome
 	posts    int
+	wait     time.Duration
 	// reminders holds those that repeat Bob's last push after just 20 s, which was at lastAt. They are not in taken.
 	reminders []wire.ID
 	lastAt    mono.Time
@@ -26,18 +27,18 @@ type gateway struct {
 
 func (g *gateway) Accepts(target push.Target) bool { return target.Endpoint != "elsewhere" }
 
-func (g *gateway) Post(p push.Push) push.Outcome {
+func (g *gateway) Post(p push.Push) push.Result {
 	g.posts++
 	switch taken, since := g.taken[p.Endpoint], g.clock.Sub(g.lastAt); {
 	case g.outcomes[p.Endpoint] != push.Sent:
-		return g.outcomes[p.Endpoint]
+		return push.Result{Outcome: g.outcomes[p.Endpoint], Wait: g.wait, Cause: "it is out of order"}
 	case len(taken) > 0 && taken[len(taken)-1] == p.ID && (since-20*time.Second).Abs() <= step:
 		g.reminders = append(g.reminders, p.ID)
 	default:
 		g.taken[p.Endpoint] = append(taken, p.ID)
 	}
 	g.lastAt = *g.clock
-	return push.Sent
+	return push.Result{Outcome: push.Sent}
 }
 
 func (m member) subscribe(endpoint string) error {

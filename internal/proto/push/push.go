@@ -31,18 +31,30 @@ type Outcome uint8
 const (
 	// Sent means that the gateway has taken it.
 	Sent Outcome = iota
-	// Later means that it is to be tried again.
+	// Later means that the gateway cannot take it just now, and Unanswered that it has not said so. Both may pass by themselves.
 	Later
+	Unanswered
+	// Refused means that somebody must first mend something, such as the token.
+	Refused
 	// Gone means that its endpoint is no more.
 	Gone
 )
+
+// Result is an outcome, and what the gateway has said with it.
+type Result struct {
+	Outcome
+	// Wait is how long it asks to be spared the next try.
+	Wait time.Duration
+	// Cause says why the push was not sent. It names no endpoint, since those are secrets.
+	Cause string
+}
 
 // Gateway is the operator's push service.
 type Gateway interface {
 	// Accepts reports whether a target is at this gateway, and can be pushed to.
 	Accepts(target Target) bool
 	// Post may wait, and runs on many goroutines at once.
-	Post(push Push) Outcome
+	Post(push Push) Result
 }
 
 const textVersion = 1
@@ -51,12 +63,19 @@ const textVersion = 1
 //
 //	0x01 | channel[16] | ID | length, the message as a solo bundle, or 0 if that is too long
 func textOf(channel wire.ChannelID, m *wire.Message) []byte {
-	text, raw := wire.AppendID(append([]byte{textVersion}, channel[:]...), m.ID), m.Alone().Raw
+	text, raw := textHead(channel, m.ID), m.Alone().Raw
 	if len(text)+2+len(raw) > MaxText {
 		raw = nil
 	}
 	return appendSized(text, raw)
 }
+
+func textHead(channel wire.ChannelID, id wire.ID) []byte {
+	return wire.AppendID(append([]byte{textVersion}, channel[:]...), id)
+}
+
+// ShortText returns the text with the ID alone, for a gateway that finds the whole too long.
+func (p Push) ShortText() []byte { return appendSized(textHead(p.Channel, p.ID), nil) }
 
 // ParseText returns the message of a push, verified, or only its ID.
 func ParseText(text []byte) (channel wire.ChannelID, id wire.ID, m *wire.Message, err error) {

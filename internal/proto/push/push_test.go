@@ -66,9 +66,9 @@ func (c *conferee) Ask(_ mono.Time, seat int, question []byte, done func(mono.Ti
 	return func() {}
 }
 
-func (c *conferee) Post(p Push) Outcome {
+func (c *conferee) Post(p Push) Result {
 	c.posted = append(c.posted, p.Endpoint)
-	return Sent
+	return Result{Outcome: Sent}
 }
 
 func TestAKeeperCopiesItsSiblingsTableBeforeItPushes(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
@@ -23,12 +22,7 @@ const (
 	standbyCheck = 2 * time.Second
 	// stale is the age from which a message is not pushed, as after all three keepers have been down.
 	stale = time.Hour
-	// maxPosts is how many pushes a keeper has on their way.
-	maxPosts = 256
 )
-
-// limit paces a keeper's pushes, since each brings a phone to all three keepers.
-var limit = flow.Limit{Rate: 5000, Burst: 500}
 
 // Entry is a message in the keeper's log.
 type Entry struct {
@@ -228,13 +222,13 @@ func (p *Pusher) postNext() bool {
 		return false
 	}
 	push, index, serial := Push{row.Target, p.channel.ID(), n.Message.ID, n.text}, n.Index, row.Serial
-	var outcome Outcome
+	var result Result
 	s.posts, row.unheeded = s.posts+1, n
-	s.jobs.Start(offload.Job{Waits: true, Run: func() { outcome = s.gateway.Post(push) }, Done: func(now mono.Time) {
+	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
 		s.posts--
-		s.Outcomes[outcome]++
-		switch {
-		case outcome == Later && row.tries < maxTries:
+		s.count(now, result)
+		switch outcome := result.Outcome; {
+		case outcome != Sent && outcome != Gone && row.tries < maxTries:
 			if row.tries++; now >= p.resumeAt {
 				p.pause = min(max(firstPause, 2*p.pause), longestPause)
 				p.resumeAt = now.Add(p.pause)
@@ -260,45 +254,6 @@ func (p *Pusher) postNext() bool {
 		}
 	}})
 	return true
-}
-
-// Sender shares a keeper's gateway among its channels, which take turns.
-type Sender struct {
-	// Outcomes counts the pushes.
-	Outcomes [Gone + 1]uint64
-
-	gateway Gateway
-	jobs    *offload.Queue
-	line    []*Pusher
-	bucket  flow.Bucket
-	posts   int
-}
-
-// NewSender returns a sender that runs each post as a job.
-func NewSender(gateway Gateway, jobs *offload.Queue) *Sender {
-	return &Sender{gateway: gateway, jobs: jobs}
-}
-
-// pump begins as many pushes as it may, and returns when it may begin more, unless the end of one comes first.
-func (s *Sender) pump(now mono.Time) mono.Time {
-	for len(s.line) > 0 && s.posts < maxPosts {
-		if s.bucket.Left(now, limit) <= 0 {
-			return s.bucket.Refilled(now, limit)
-		}
-		p := s.line[0]
-		if s.line = s.line[1:]; p.barred(now) {
-			p.inLine = false
-			p.channel.Touch()
-			continue
-		}
-		if len(p.queue) > 0 && now >= p.resumeAt && p.postNext() {
-			s.bucket.Spend(now, limit, 1)
-		}
-		if p.inLine = len(p.queue) > 0 && now >= p.resumeAt; p.inLine {
-			s.line = append(s.line, p)
-		}
-	}
-	return mono.Never
 }
 
 // Close ends the pushes and the calls of a channel that the keeper no longer has.

@@ -1,0 +1,81 @@
+package push
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+)
+
+const (
+	// maxPosts is how many pushes a keeper has on their way.
+	maxPosts = 256
+	// causeLife is for how long a failure is reported although later pushes succeed.
+	causeLife = time.Minute
+)
+
+// limit paces a keeper's pushes, since each brings a phone to all three keepers.
+var limit = flow.Limit{Rate: 5000, Burst: 500}
+
+// Report is what has become of a keeper's pushes.
+type Report struct {
+	Outcomes [Gone + 1]uint64
+	// Cause is that of the last failure, unless pushes have been succeeding for a while.
+	Cause string
+}
+
+// Sender shares a keeper's gateway among its channels, which take turns.
+type Sender struct {
+	gateway Gateway
+	jobs    *offload.Queue
+	line    []*Pusher
+	bucket  flow.Bucket
+	posts   int
+
+	report   Report
+	failedAt mono.Time
+}
+
+// NewSender returns a sender that runs each post as a job.
+func NewSender(gateway Gateway, jobs *offload.Queue) *Sender {
+	return &Sender{gateway: gateway, jobs: jobs}
+}
+
+// Report returns the present one. The sender may be nil.
+func (s *Sender) Report() Report {
+	if s == nil {
+		return Report{}
+	}
+	return s.report
+}
+
+func (s *Sender) count(now mono.Time, result Result) {
+	if s.report.Outcomes[result.Outcome]++; result.Outcome != Sent {
+		s.report.Cause, s.failedAt = result.Cause, now
+	} else if now.Sub(s.failedAt) >= causeLife {
+		s.report.Cause = ""
+	}
+}
+
+// pump begins as many pushes as it may, and returns when it may begin more, unless the end of one comes first.
+func (s *Sender) pump(now mono.Time) mono.Time {
+	for len(s.line) > 0 && s.posts < maxPosts {
+		if s.bucket.Left(now, limit) <= 0 {
+			return s.bucket.Refilled(now, limit)
+		}
+		p := s.line[0]
+		if s.line = s.line[1:]; p.barred(now) {
+			p.inLine = false
+			p.channel.Touch()
+			continue
+		}
+		if len(p.queue) > 0 && now >= p.resumeAt && p.postNext() {
+			s.bucket.Spend(now, limit, 1)
+		}
+		if p.inLine = len(p.queue) > 0 && now >= p.resumeAt; p.inLine {
+			s.line = append(s.line, p)
+		}
+	}
+	return mono.Never
+}
