@@ -43,6 +43,7 @@ type Gateway struct {
 	// proxy is the one that HTTPS_PROXY names, or nil. Each request that gets no answer changes whether it is used.
 	proxy   *url.URL
 	proxied atomic.Bool
+	kind    kind
 }
 
 // NewGateway returns the gateway whose endpoints lie under a URL. Token, unless empty, is sent as a bearer token.
@@ -139,6 +140,9 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 		return answer{}, err
 	}
 	request, err := http.NewRequest(http.MethodPost, p.Endpoint, bytes.NewReader(body))
+	if err == nil {
+		err = g.disarm(request.URL)
+	}
 	if err != nil {
 		return answer{}, err
 	}
