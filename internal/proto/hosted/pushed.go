@@ -1,6 +1,7 @@
 package hosted
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// newestLooked is how many of the last entries are looked at for one to push.
-const newestLooked = 32
+// newestShown is how many messages of one author are passed over in search of another's, which that author is owed.
+const newestShown = 1024
 
 // pushed is a channel as its pusher sees it.
 type pushed struct{ *Channel }
@@ -41,20 +42,35 @@ func (p pushed) Shows(m *wire.Message) bool {
 }
 
 func (p pushed) Newest(after, upTo uint64) (news []push.Entry) {
-	end := p.config.Store.End()
-	// A damaged record is mended in time, and the next message's push stands for it.
-	entries, _ := p.config.Store.ReadBefore(end, make([]store.Entry, 0, min(end.Index-after, end.Index-upTo+newestLooked)))
-	before := p.config.Store.First()
-	if len(entries) > 0 {
-		before = entries[len(entries)-1].Position
-	}
-	last, _ := p.config.Store.Read(before, make([]store.Entry, 0, 1))
-	for _, e := range slices.Backward(append(entries, last...)) {
-		if index := e.Position.Index; index > after && index <= upTo && !e.Repeat && !e.Message.Erased() && p.Shows(e.Message) {
-			news = append(news, push.Entry{Index: index, Message: e.Message, Arrived: e.Arrived})
+	for e := range p.backFrom(min(upTo, p.End()), after) {
+		if e.Repeat || e.Message.Erased() || !p.Shows(e.Message) {
+			continue
+		}
+		news = append(news, push.Entry{Index: e.Position.Index, Message: e.Message, Arrived: e.Arrived})
+		if len(news) == newestShown || e.Message.Author != news[0].Message.Author {
+			break
 		}
 	}
 	return news
+}
+
+// backFrom yields the log's entries from an index down to that after another. A damaged record is mended in time, and the next message's push stands for it.
+func (p pushed) backFrom(index, after uint64) iter.Seq[store.Entry] {
+	return func(yield func(store.Entry) bool) {
+		if index <= max(after, p.config.Store.First().Index) {
+			return
+		}
+		last, err := p.config.Store.EntryAt(index)
+		for page := []store.Entry{last}; err == nil && len(page) > 0; {
+			for _, e := range slices.Backward(page) {
+				if !yield(e) || e.Position.Index == after+1 {
+					return
+				}
+			}
+			count := min(uint64(4*len(page)), newestShown, page[0].Position.Index-1-after)
+			page, err = p.config.Store.ReadBefore(page[0].Position, make([]store.Entry, 0, count))
+		}
+	}
 }
 
 func (p pushed) Seat() (int, bool) {

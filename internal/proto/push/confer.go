@@ -27,8 +27,13 @@ const (
 	rowBytes = 256 << 10
 )
 
-// The first byte of a question.
-const askStage, askRows = 1, 2
+// The first byte of a question. The first release with keepers leaves out what is in brackets.
+//
+//	question                          answer
+//	1 | digest[8] | heads             stage | digest[8] | (if it has pushed all: the last entry's age in ms)
+//	2 | first row | digests[8]        next row | rows
+//	(3)                               too many[1] | the hashes[8] of the rows that may be owed reminders
+const askStage, askRows, askUnheeded = 1, 2, 3
 
 // stage is where a sibling stands with some heads.
 type stage byte
@@ -161,7 +166,8 @@ func (p *Pusher) decide(now mono.Time, own int, acts bool, end uint64) bool {
 		p.hasty = end
 	} else {
 		for i := 0; p.hasty > p.covered && i < len(p.table.rows); i++ {
-			p.table.rows[i].served = min(p.table.rows[i].served, p.covered)
+			row := p.table.rows[i]
+			row.served, row.heeded = min(row.served, p.covered), min(row.heeded, p.covered)
 		}
 		p.sweep(now, p.covered, kept)
 		p.covered = kept
@@ -185,29 +191,49 @@ func (p *Pusher) ask(now mono.Time, seat int, question []byte, done func(mono.Ti
 func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 	digest := p.table.digest()
 	p.ask(now, seat, wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, digest), p.channel.Heads()), func(now mono.Time, r *wire.Reader) {
-		s := &p.siblings[seat]
-		switch s.stage, s.end = stage(r.Byte()), end; s.stage {
-		case pushed:
-			if end > p.covered && p.informed { // at a start all is old news
-				p.standBy(now, p.covered)
+		s, at, theirs := &p.siblings[seat], stage(r.Byte()), r.Uint64()
+		finished := r.Len() > 0
+		if finished {
+			p.learnAge(end, now.Add(-time.Duration(r.Count(int(stale.Milliseconds())))*time.Millisecond))
+		}
+		note := func(now mono.Time) {
+			if s.alike = theirs == p.table.digest(); s.alike && finished {
+				at = pushed
 			}
-			p.covered, p.laggingSince = max(p.covered, end), mono.Never
-		case pushing:
-			p.laggingSince = mono.Never
+			p.noteStage(now, seat, at, end)
 		}
-		if theirs := r.Uint64(); theirs != digest {
-			// Any two keepers have all subscriptions between them. So the news counts as kept only once this one has the sibling's.
-			held := s.stage
-			s.stage = lacking
-			p.askRows(now, seat, 0, held)
-		} else {
-			p.informed, s.copied, s.alike = true, true, theirs == p.table.digest()
+		if theirs == digest {
+			note(now)
+			return
 		}
+		// Any two keepers have all subscriptions between them. So the news counts as kept only once this one has the sibling's.
+		s.stage = lacking
+		p.askRows(now, seat, 0, note)
 	})
 }
 
-// askRows copies the parts of a sibling's table that differ, from one of its rows on, and then notes its stage.
-func (p *Pusher) askRows(now mono.Time, seat int, from uint64, then stage) {
+// noteStage takes that of a sibling whose rows this keeper has.
+func (p *Pusher) noteStage(now mono.Time, seat int, at stage, end uint64) {
+	if at >= pushing {
+		p.laggingSince = mono.Never
+	}
+	_, acts := p.channel.Seat()
+	switch missed := end <= p.oldEnd && p.oldAt < p.startedAt; {
+	case at != pushed || end <= p.covered:
+	case missed && now.Sub(p.oldAt) < stale:
+		p.askUnheeded(now, seat, end)
+	case missed || acts || !p.informed:
+		p.covered = end
+	default:
+		p.standBy(now, p.covered)
+		p.covered = end
+	}
+	s := &p.siblings[seat]
+	p.informed, s.copied, s.stage, s.end = true, true, at, end
+}
+
+// askRows copies the parts of a sibling's table that differ, from one of its rows on.
+func (p *Pusher) askRows(now mono.Time, seat int, from uint64, done func(mono.Time)) {
 	p.table.expire(p.channel.Wall())
 	question := binary.AppendUvarint([]byte{askRows}, from)
 	for _, sum := range p.table.digests() {
@@ -217,9 +243,9 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64, then stage) {
 	p.ask(now, seat, question, func(now mono.Time, r *wire.Reader) {
 		next := r.Uvarint()
 		if p.TakeRows(now, r.Bytes(r.Len())); next > from {
-			p.askRows(now, seat, next, then)
+			p.askRows(now, seat, next, done)
 		} else {
-			p.informed, p.siblings[seat].copied, p.siblings[seat].stage = true, true, then
+			done(now)
 		}
 	})
 }
@@ -230,25 +256,38 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 		return nil
 	}
 	r := wire.NewReader(question)
-	if r.Byte() == askRows {
+	switch r.Byte() {
+	case askRows:
 		return p.differingRows(&r)
+	case askUnheeded:
+		return p.unheeded(now)
 	}
 	alike, heads := r.Uint64() == p.table.digest(), r.IDs(nil, 1<<14)
+	at := p.stageWith(now, heads)
+	answer := binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest())
+	if at == pushed && len(p.table.rows) > 0 {
+		answer = binary.AppendUvarint(answer, uint64(p.age(now, p.channel.End()).Milliseconds()))
+	}
 	if !alike {
-		p.siblings[seat].alike = false
+		answer[0], p.siblings[seat].alike = byte(min(at, holding)), false
 		p.wake(now)
 	}
-	at, done := holding, p.covered >= p.channel.End()
+	return answer
+}
+
+// stageWith returns this keeper's, for its own table.
+func (p *Pusher) stageWith(now mono.Time, heads []wire.ID) stage {
+	done := p.covered >= p.channel.End()
 	switch _, acts := p.channel.Seat(); {
 	case slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
-		at = lacking
-	case !alike || p.partial || !p.channel.Informed() || p.pause >= stepIn: // the gateway may be out of only this keeper's reach
+		return lacking
+	case p.partial || !p.channel.Informed() || p.unreached(now):
 	case done && p.pending == 0:
-		at = pushed
+		return pushed
 	case done || acts:
-		at = pushing
+		return pushing
 	}
-	return binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest())
+	return holding
 }
 
 func (p *Pusher) differingRows(r *wire.Reader) []byte {

@@ -104,7 +104,7 @@ type Channel interface {
 	End() uint64
 	Heads() []wire.ID
 	Had(id wire.ID) bool
-	// Newest returns a few of the last messages between two ends of the log that an app would show, newest first.
+	// Newest returns the last messages between two ends of the log that an app would show, newest first, down to a second author's.
 	Newest(after, upTo uint64) []Entry
 	// Shows is false for a message that has since become void or been redacted.
 	Shows(m *wire.Message) bool
@@ -135,12 +135,16 @@ type Pusher struct {
 	saving
 	conferring
 	sweeping
+	retrying
+	reminding
+	dating
 }
 
 // New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
 func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
 	p := &Pusher{channel: channel, sender: sender, due: now, saving: saving{filed: -1}}
-	p.startedAt, p.sweptAt, p.laggingSince = now, mono.LongAgo, mono.Never
+	p.startedAt, p.sweptAt, p.laggingSince, p.outAt = now, mono.LongAgo, mono.Never, mono.Never
+	p.newAfter, p.seen, p.newAt = channel.End(), channel.End(), now
 	for _, row := range rows {
 		r := wire.NewReader(row)
 		if s := readSubscription(&r); r.Err() == nil {
@@ -171,6 +175,7 @@ func (p *Pusher) wake(now mono.Time) {
 // Tick does what is due. It must also follow each commit.
 func (p *Pusher) Tick(now mono.Time) {
 	p.due = mono.Never
+	p.noteGrowth(now)
 	p.tickFile(now)
 	p.tickConference(now)
 	p.tickSweep(now)
@@ -222,14 +227,27 @@ const (
 // take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.
 func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
 	held := p.table.byDevice[s.Device]
-	moved := held == nil || !held.equal(s.Target)
+	began, moved := held == nil || held.Endpoint == "", held == nil || !held.equal(s.Target)
 	if !p.table.merge(s) {
 		return
 	}
 	p.unsaved = append(p.unsaved, s.Append(nil))
-	if p.tableChanged(now); moved && s.Endpoint != "" {
-		row := p.table.byDevice[s.Device]
-		row.served, row.since = 0, min(int64(s.Serial), p.channel.Wall().UnixMilli())-doubt.Milliseconds()
-		p.catchUp(row)
+	if p.tableChanged(now); !moved {
+		return
 	}
+	row := p.table.byDevice[s.Device]
+	if row.backoff = (backoff{}); row.queued { // the new target inherits the debt
+		p.enqueue(now, row, &p.queue)
+	}
+	if s.Endpoint == "" {
+		return
+	}
+	if began || !row.queued && row.heeded >= row.served {
+		row.from, row.since = p.channel.End(), min(int64(s.Serial), p.channel.Wall().UnixMilli())-doubt.Milliseconds()
+		if row.served, row.heeded = 0, 0; !began {
+			row.from = p.covered
+		}
+	}
+	row.served = min(row.served, row.heeded)
+	p.catchUp(now, row)
 }

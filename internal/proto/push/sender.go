@@ -50,6 +50,19 @@ func (s *Sender) Report() Report {
 	return s.report
 }
 
+func (s *Sender) post(push Push, done func(mono.Time, Result)) {
+	var result Result
+	s.posts++
+	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
+		s.posts--
+		s.count(now, result)
+		done(now, result)
+		if s.pump(now); len(s.line) > 0 {
+			s.line[0].wake(now)
+		}
+	}})
+}
+
 func (s *Sender) count(now mono.Time, result Result) {
 	if s.report.Outcomes[result.Outcome]++; result.Outcome != Sent {
 		s.report.Cause, s.failedAt = result.Cause, now
@@ -70,10 +83,10 @@ func (s *Sender) pump(now mono.Time) mono.Time {
 			p.channel.Touch()
 			continue
 		}
-		if len(p.queue) > 0 && now >= p.resumeAt && p.postNext() {
+		if len(p.queue) > 0 && p.postNext(now) {
 			s.bucket.Spend(now, limit, 1)
 		}
-		if p.inLine = len(p.queue) > 0 && now >= p.resumeAt; p.inLine {
+		if p.inLine = len(p.queue) > 0; p.inLine {
 			s.line = append(s.line, p)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -14,14 +13,6 @@ const (
 	sweepGap = 2 * time.Second
 	// watcherWait is how long a subscriber that is on a visit has to show that it needs no push.
 	watcherWait = 500 * time.Millisecond
-	// After a failure, a channel's pushes pause for firstPause, and then ever longer. One is given up after maxTries: some hours.
-	firstPause, longestPause, maxTries = 250 * time.Millisecond, 5 * time.Minute, 50
-	// A push service may lose a push. So one that brings no visit is repeated after remindAfter, up to maxReminders times between two visits.
-	remindAfter, maxReminders = 20 * time.Second, 5
-	// standbyCheck is how often the other keepers look meanwhile whether that falls to them.
-	standbyCheck = 2 * time.Second
-	// stale is the age from which a message is not pushed, as after all three keepers have been down.
-	stale = time.Hour
 )
 
 // Entry is a message in the keeper's log.
@@ -37,39 +28,59 @@ type notice struct {
 	text []byte
 }
 
-type reminder struct {
-	row *subscriber
-	of  *notice
-	at  mono.Time
+// debt is what one subscriber is owed, as places in the log. It ends when the message is read, pushed and then heeded,
+// or pushed with all its reminders.
+type debt struct {
+	// It is owed the entries after from, and those that have arrived since a time in Unix milliseconds.
+	from  uint64
+	since int64
+	// A push has begun up to posted, and none is needed up to served. Up to heeded, no reminder is. Looked is the end at its last look.
+	posted, served, heeded, looked uint64
+	// queued is true while a push to it waits or is on its way. It was last owed one anew at owedAt.
+	queued bool
+	owedAt mono.Time
+	backoff
+	// reminders counts those since its last visit. The next falls due at remindAt, and it is then overdue until that is sent.
+	reminders int
+	remindAt  mono.Time
+	overdue   bool
+}
+
+// settle ends the debt up to an end of the log.
+func (d *debt) settle(end uint64) { d.served, d.heeded = max(d.served, end), max(d.heeded, end) }
+
+// newsAfter returns the first of some notices that is for a subscriber which needs none up to an end, or nil.
+func (row *subscriber) newsAfter(end uint64, notices []notice) *notice {
+	for i, n := range notices {
+		if row.Endpoint != "" && n.Message.Author != row.Device && n.Index > end && (n.Index > row.from || n.Arrived.UnixMilli() >= row.since) {
+			return &notices[i]
+		}
+	}
+	return nil
 }
 
 type sweeping struct {
-	// notices holds the newest message, and for its author's sake the newest by another.
+	// notices holds the newest message up to the end noticed, and for its author's sake the newest by another.
 	notices []notice
+	noticed uint64
 	sweptAt mono.Time
-	// Pushes wait in the queue, or for watcherWait among the deferred. Pending counts those, and the ones on their way.
+	// Pushes wait in the queue, for watcherWait among the deferred, or among the failed. Pending counts those, and the ones on their way.
 	queue, deferred []*subscriber
 	pending         int
 	// partial is true if the last sweep has left out a device that the keeper does not know. A sibling then pushes too.
 	partial bool
-	// awaited holds the pushes that may have to be repeated, oldest first.
-	awaited []reminder
-	// Until standbyUntil, a sibling may owe reminders of the log after standbyAfter.
-	standbyAfter uint64
-	standbyUntil mono.Time
 	// inLine is true while it waits for its turn at the sender.
-	inLine   bool
-	pause    time.Duration
-	resumeAt mono.Time
+	inLine bool
 }
 
 // gather returns the notices for the news between two ends of the log, which take the place of the present ones.
-func (p *Pusher) gather(after, upTo uint64) (news []notice) {
+func (p *Pusher) gather(now mono.Time, after, upTo uint64) (news []notice) {
 	adds := func(m *wire.Message) bool {
 		return len(news) == 0 || len(news) == 1 && news[0].Message.Author != m.Author
 	}
 	for _, e := range p.channel.Newest(after, upTo) {
-		if p.channel.Wall().Sub(e.Arrived) < stale && adds(e.Message) {
+		if age := p.ageOf(now, e); age < stale && adds(e.Message) {
+			e.Arrived = p.channel.Wall().Add(-age)
 			news = append(news, notice{e, textOf(p.channel.ID(), e.Message)})
 		}
 	}
@@ -81,91 +92,49 @@ func (p *Pusher) gather(after, upTo uint64) (news []notice) {
 	return news
 }
 
-// catchUp pushes to a target that the siblings may have had while this keeper passed over news.
-func (p *Pusher) catchUp(row *subscriber) {
-	if _, acts := p.channel.Seat(); !acts || row.queued || p.covered == 0 {
+// enqueue has what a subscriber is owed looked at, by way of a list unless it waits already.
+func (p *Pusher) enqueue(now mono.Time, row *subscriber, list *[]*subscriber) {
+	if row.owedAt = now; row.queued {
+		row.retryAt = max(now, row.notBefore)
+		p.retriesAt = min(p.retriesAt, row.retryAt)
 		return
 	}
-	if len(p.notices) == 0 {
-		p.notices = p.gather(0, min(p.covered, p.channel.End()))
+	row.queued, p.pending, *list = true, p.pending+1, append(*list, row)
+}
+
+// catchUp pushes to a target that the siblings may have had while this keeper passed over news.
+func (p *Pusher) catchUp(now mono.Time, row *subscriber) {
+	end := min(p.covered, p.channel.End())
+	if _, acts := p.channel.Seat(); !acts || end == 0 || p.channel.Wall().Add(-p.age(now, end)).UnixMilli() < row.since {
+		return
 	}
-	row.queued, row.tries, p.pending, p.queue = true, 0, p.pending+1, append(p.queue, row)
+	if p.noticed < end {
+		p.notices, p.noticed = p.gather(now, 0, end), end
+	}
+	p.enqueue(now, row, &p.queue)
 }
 
 // sweep has the news between two ends of the log pushed to all subscribers.
 func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
-	news := p.gather(after, upTo)
+	news := p.gather(now, after, upTo)
 	if len(news) == 0 {
 		return
 	}
-	p.notices, p.sweptAt, p.resumeAt, p.partial, p.standbyUntil = news, now, now, false, 0
+	p.notices, p.noticed, p.sweptAt, p.reached, p.partial, p.standbyUntil = news, upTo, now, false, false, 0
 	p.table.expire(p.channel.Wall())
 	for _, row := range p.table.rows {
-		if row.queued || row.Endpoint == "" {
-			continue
+		if !row.queued && row.heeded >= row.served {
+			row.settle(after)
 		}
-		if row.queued, row.tries, p.pending = true, 0, p.pending+1; row.present != nil && row.present() {
-			p.deferred = append(p.deferred, row)
-		} else {
-			p.queue, row.present = append(p.queue, row), nil
-		}
-	}
-}
-
-// Watches says that a device has all of the log, and waits for more for as long as present is true.
-func (p *Pusher) Watches(device wire.Key, present func() bool) {
-	if row := p.table.byDevice[device]; row != nil {
-		row.served, row.present, row.unheeded = p.channel.End(), present, nil
-	}
-}
-
-// Looks says that a device has come for the news.
-func (p *Pusher) Looks(device wire.Key) {
-	if row := p.table.byDevice[device]; row != nil {
-		row.unheeded, row.reminders, row.looked = nil, 0, p.channel.End()
-	}
-}
-
-func (p *Pusher) remind(now mono.Time) {
-	for ; len(p.awaited) > 0; p.awaited = p.awaited[1:] {
-		r := p.awaited[0]
-		if now < r.at {
-			p.tickBy(r.at)
-			return
-		}
-		if row := r.row; row.unheeded == r.of && !row.queued {
-			row.queued, row.reminding, row.reminders = true, true, row.reminders+1
-			p.queue, p.pending = append(p.queue, row), p.pending+1
+		switch {
+		case row.Endpoint == "":
+		case row.present != nil && row.present():
+			p.enqueue(now, row, &p.deferred)
+		default:
+			row.present = nil
+			p.enqueue(now, row, &p.queue)
 		}
 	}
-	p.awaited = nil
-}
-
-// standBy notes that a sibling has pushed the log from some end on. Its reminders would be lost with it.
-func (p *Pusher) standBy(now mono.Time, after uint64) {
-	if _, acts := p.channel.Seat(); acts {
-		return
-	}
-	if now >= p.standbyUntil {
-		p.standbyAfter = after
-	}
-	p.standbyUntil = now.Add(maxReminders * remindAfter)
-}
-
-// takeOver pushes that again to those who have not come for it, if this keeper now acts.
-func (p *Pusher) takeOver(now mono.Time) {
-	if now >= p.standbyUntil {
-		return
-	}
-	if _, acts := p.channel.Seat(); !acts || p.covered < p.channel.End() || !p.channel.Informed() {
-		p.tickBy(now.Add(standbyCheck))
-		return
-	}
-	for _, row := range p.table.rows {
-		row.served = max(row.served, row.looked)
-	}
-	p.standbyUntil = 0
-	p.sweep(now, p.standbyAfter, p.covered)
 }
 
 func (p *Pusher) tickSweep(now mono.Time) {
@@ -176,89 +145,90 @@ func (p *Pusher) tickSweep(now mono.Time) {
 	} else if len(p.deferred) > 0 {
 		p.tickBy(at)
 	}
-	if len(p.queue) > 0 && now < p.resumeAt {
-		p.tickBy(p.resumeAt)
-	} else if len(p.queue) > 0 && !p.inLine && !p.barred(now) {
+	if p.retry(now); len(p.queue) > 0 && !p.inLine && !p.barred(now) {
 		p.inLine, p.sender.line = true, append(p.sender.line, p)
 	}
 	if p.inLine {
 		p.tickBy(p.sender.pump(now))
 	}
+	p.rest()
+}
+
+// rest forgets what no push or reminder needs any more.
+func (p *Pusher) rest() {
+	if p.pending > 0 {
+		return
+	}
+	if p.queue, p.outAt = nil, mono.Never; len(p.awaited) == 0 {
+		p.notices, p.noticed = nil, 0
+	}
 }
 
 // owed returns what a subscriber is to be told of, or nil.
-func (p *Pusher) owed(row *subscriber) *notice {
+func (p *Pusher) owed(now mono.Time, row *subscriber) *notice {
 	if slices.ContainsFunc(p.notices, func(n notice) bool { return !p.channel.Shows(n.Message) }) {
 		p.notices = nil
-		p.notices = p.gather(0, min(p.covered, p.channel.End()))
+		p.notices = p.gather(now, 0, min(p.noticed, p.channel.End()))
 	}
-	at := slices.IndexFunc(p.notices, func(n notice) bool {
-		return n.Message.Author != row.Device && n.Index > row.served && n.Arrived.UnixMilli() >= row.since
-	})
 	switch {
-	case row.Endpoint == "" || !p.channel.Serves(row.Device):
-	case at >= 0:
-		return &p.notices[at]
-	case row.reminding && row.unheeded != nil && p.channel.Shows(row.unheeded.Message):
-		return row.unheeded
+	case !p.channel.Serves(row.Device):
+		return nil
+	case row.overdue:
+		return row.newsAfter(min(row.served, row.heeded), p.notices)
 	}
-	return nil
+	return row.newsAfter(row.served, p.notices)
 }
 
 func (p *Pusher) finish(row *subscriber) {
-	if row.queued, row.reminding, p.pending = false, false, p.pending-1; p.pending == 0 {
-		p.notices, p.queue, p.pause = nil, nil, 0
-	}
+	row.queued, row.overdue, row.backoff, p.pending = false, false, backoff{}, p.pending-1
+	p.rest()
 }
 
 // postNext begins the push at the front of the queue, and reports whether one was owed.
-func (p *Pusher) postNext() bool {
-	row, s := p.queue[0], p.sender
+func (p *Pusher) postNext(now mono.Time) bool {
+	row := p.queue[0]
 	p.queue = p.queue[1:]
-	n := p.owed(row)
+	n := p.owed(now, row)
 	if n == nil {
 		p.partial = p.partial || row.Endpoint != "" && !p.channel.Knows(row.Device)
 		p.finish(row)
 		return false
 	}
-	push, index, serial := Push{row.Target, p.channel.ID(), n.Message.ID, n.text}, n.Index, row.Serial
-	var result Result
-	s.posts, row.unheeded = s.posts+1, n
-	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
-		s.posts--
-		s.count(now, result)
-		switch outcome := result.Outcome; {
-		case outcome != Sent && outcome != Gone && row.tries < maxTries:
-			if row.tries++; now >= p.resumeAt {
-				p.pause = min(max(firstPause, 2*p.pause), longestPause)
-				p.resumeAt = now.Add(p.pause)
-			}
-		case outcome == Gone && row.Serial == serial:
-			p.take(now, Subscription{Device: row.Device, Serial: serial + 1}, 0)
-			p.save()
-		case outcome != Gone:
-			row.served, p.pause = max(row.served, index), p.pause/2
-			if row.reminding = false; row.reminders < maxReminders && outcome == Sent {
-				p.awaited = append(p.awaited, reminder{row, n, now.Add(remindAfter)})
-				p.wake(now)
-			}
-		}
-		if p.owed(row) == nil {
-			p.finish(row)
-		} else {
-			p.queue = append(p.queue, row)
-			p.wake(now)
-		}
-		if s.pump(now); len(s.line) > 0 {
-			s.line[0].wake(now)
-		}
-	}})
+	to := row.Subscription
+	row.posted = n.Index
+	p.sender.post(Push{row.Target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true
+}
+
+// conclude takes the result of a push to what a row then was.
+func (p *Pusher) conclude(now mono.Time, row *subscriber, to Subscription, result Result) {
+	moved := !row.equal(to.Target)
+	switch {
+	case result.Outcome == Sent && !moved:
+		row.served, row.overdue, row.backoff = max(row.served, row.posted), false, backoff{}
+		p.reached, p.outAt = true, mono.Never
+		p.await(now, row)
+	case result.Outcome == Gone && row.Serial == to.Serial:
+		p.take(now, Subscription{Device: row.Device, Serial: to.Serial + 1}, 0)
+		p.save()
+	case now.Sub(row.owedAt) >= retryFor:
+		row.settle(max(row.served, row.posted))
+	default:
+		row.posted, row.heeded = row.served, min(row.heeded, row.served)
+	}
+	switch p.wake(now); {
+	case p.owed(now, row) == nil:
+		p.finish(row)
+	case result.Outcome == Sent || moved:
+		p.queue = append(p.queue, row)
+	default:
+		p.putOff(now, row, result)
+	}
 }
 
 // Close ends the pushes and the calls of a channel that the keeper no longer has.
 func (p *Pusher) Close() {
-	p.queue, p.deferred, p.notices = nil, nil, nil
+	p.queue, p.deferred, p.failed, p.notices = nil, nil, nil, nil
 	p.sender.line = slices.DeleteFunc(p.sender.line, func(other *Pusher) bool { return other == p })
 	for _, s := range p.siblings {
 		if s.cancel != nil {

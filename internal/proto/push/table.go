@@ -69,19 +69,9 @@ func (s Subscription) expired(wall time.Time) bool {
 type subscriber struct {
 	Subscription
 	hash uint64
-	// served is the end of the log up to which it has been pushed to, or has had all. Looked is the end at its last look.
-	served, looked uint64
-	// since is from when on it is owed messages, in Unix milliseconds.
-	since int64
 	// present, unless nil, reports whether the session of its last watch still stands.
 	present func() bool
-	// queued is true while a push to it waits or is on its way, and tries counts the failures of that.
-	queued bool
-	tries  int
-	// unheeded is its last push until it next visits, and reminders counts those that it has been sent since it last did.
-	unheeded  *notice
-	reminders int
-	reminding bool
+	debt
 }
 
 // table holds a channel's subscribers.

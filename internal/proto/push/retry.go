@@ -1,0 +1,69 @@
+package push
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
+
+const (
+	// An endpoint that fails waits for as long as it has been failing, within these bounds. News is tried at once.
+	firstPause, longestPause = 250 * time.Millisecond, 5 * time.Minute
+	// News too waits for refusedPause after a refusal, and for as long as the gateway asks, up to longestWait.
+	refusedPause, longestWait = 10 * time.Second, time.Hour
+	// retryFor is how long after its last news an endpoint is given up.
+	retryFor = 3 * time.Hour
+)
+
+// backoff is the state of one endpoint. The zero value is that of one which works.
+type backoff struct {
+	failing bool
+	// It has been failing since failedAt. The next try is at retryAt, and news cannot bring that before notBefore.
+	failedAt, retryAt, notBefore mono.Time
+}
+
+type retrying struct {
+	// failed holds the subscribers that wait, and is looked at again at retriesAt.
+	failed    []*subscriber
+	retriesAt mono.Time
+	// reached is true if the gateway has taken a push since the last sweep, and has answered since.
+	reached bool
+	// outAt is since when it has taken none, or mono.Never.
+	outAt mono.Time
+}
+
+func (p *Pusher) putOff(now mono.Time, row *subscriber, result Result) {
+	if !row.failing {
+		row.failing, row.failedAt = true, now
+	}
+	wait := min(result.Wait, longestWait)
+	if wait == 0 { // otherwise a sibling would be asked to wait too
+		p.outAt, p.reached = min(p.outAt, now), p.reached && result.Outcome != Unanswered
+	}
+	if result.Outcome == Refused {
+		wait = max(wait, refusedPause)
+	}
+	row.notBefore, row.retryAt = now.Add(wait), now.Add(max(wait, firstPause, min(now.Sub(row.failedAt), longestPause)))
+	p.failed, p.retriesAt = append(p.failed, row), min(p.retriesAt, row.retryAt)
+}
+
+func (p *Pusher) retry(now mono.Time) {
+	if now >= p.retriesAt {
+		p.retriesAt = mono.Never
+		p.failed = slices.DeleteFunc(p.failed, func(row *subscriber) bool {
+			if now < row.retryAt {
+				p.retriesAt = min(p.retriesAt, max(row.retryAt, now.Add(firstPause/2)))
+				return false
+			}
+			p.queue = append(p.queue, row)
+			return true
+		})
+	}
+	p.tickBy(p.retriesAt)
+}
+
+// unreached reports whether the gateway may be out of only this keeper's reach.
+func (p *Pusher) unreached(now mono.Time) bool {
+	return !p.reached && p.outAt != mono.Never && now.Sub(p.outAt) >= stepIn
+}
