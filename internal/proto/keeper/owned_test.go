@@ -150,7 +150,8 @@ func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
 	w.run(time.Second)
 	clear(w.outcomes)
 	w.run(2 * time.Minute)
-	if !slices.Equal(w.taken[reminded], []wire.ID{fair, foul}) || !slices.Equal(slices.Compact(w.taken[retried]), []wire.ID{fair}) || slices.Contains(w.reminders, foul) {
+	if !slices.Equal(w.taken[reminded][:2], []wire.ID{fair, foul}) || !slices.Equal(slices.Compact(w.taken[reminded][2:]), []wire.ID{fair}) ||
+		!slices.Equal(slices.Compact(w.taken[retried]), []wire.ID{fair}) || slices.Contains(w.reminders, foul) {
 		t.Errorf("%v is redacted, the pushes are %v, and the reminders %v", foul, w.taken, w.reminders)
 	}
 }

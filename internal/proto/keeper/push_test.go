@@ -108,6 +108,7 @@ func TestTheNextSeatTakesOverAndNothingIsPushedAgain(t *testing.T) {
 	w.expect(before)
 	w.seats[0].Node = nil
 	during := w.pushedWithin(1200*time.Millisecond, w.ann.send("during"))
+	w.bob.glance()
 	for seat := range fleet.Seats {
 		w.restart(seat)
 	}
