@@ -13,7 +13,7 @@ Scripted tests kill, restart and wipe the acting keeper between a message and it
 | --- | --- |
 | Subscriptions are not signed | The session proves the device's key, and siblings are trusted with the whole promise already |
 | A fixed 2 s between a channel's pushes, with no backoff for a phone that stays away | A push may be shown with no visit, so silence says nothing |
-| A failure pauses one channel, not the keeper | Some gateways answer 429 or 507 for one endpoint |
+| A failure pauses one channel, not the keeper. Later [one endpoint](bugs/push-retries-were-shared.md). | Some gateways answer 429 or 507 for one endpoint |
 | A subscriber on a visit watches the first seat, and its renewed watch spares it the push | A watch says exactly what the phone has. A goodbye may be lost. One that has joined the mesh is still pushed to. |
 | RFC 8291 from the standard library's parts, pinned to the RFC's example | Phones need decryption too, which is the same derivation. We did not try `webpush-go`, and send no VAPID header: the gateway is the operator's own. |
 
@@ -46,7 +46,7 @@ A keeper that lacked their joins would skip them and tell its siblings that all 
 | The push and its three reminders brought no visit. Each later sleep of that phone is a verdict too. | 10, of 4 phones | Five reminders. At 5% and some 40,000 pushes, a run expects 0.25 such phones with three, and 0.0006 with five. |
 | The push was lost, and its keeper was killed or wiped before the reminder | 3, of 3 phones | For 100 s after a sibling's push, a keeper that comes to act pushes it again to those who have not looked in |
 
-With both changes that seed has none, and 1.57 pushes a wake as before. A keeper that restarts before its siblings notice still loses its reminders. Copying each reminder to the siblings would cover that, for a call with every push; we did not build it.
+With both changes that seed has none, and 1.57 pushes a wake as before. A keeper that restarts before its siblings notice still loses its reminders. Copying each reminder to the siblings would cover that, for a call with every push; we did not build it. [A restarted keeper now asks.](bugs/restart-loses-reminders.md)
 
 **Real.** The first try at repeating it, on three cores, had no verdict. On two it had 34. None of those phones had been pushed to at all in that channel, and the keepers' files of subscriptions still grew 100 s after the warm-up.
 Half the phones' CPU time went on system calls, many of them to create and sync files. So phones fell asleep, or their processes ended, before `Subscribe` had got through, and the node forgot the call.

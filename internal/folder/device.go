@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,6 +45,10 @@ func NewDevice(fsys disk.FS, random *rand.Rand) error {
 	if err := fsys.SyncDir("."); err != nil {
 		return err
 	}
+	farewells, err := farewellFiles(fsys) // those are the original's
+	if err := cmp.Or(err, removeFarewells(fsys, farewells)); err != nil {
+		return err
+	}
 	l := line{Secret: max(1, random.Uint64()), TagsOnly: true, Forked: true}
 	if err := l.save(fsys); err != nil {
 		return err
@@ -82,6 +87,7 @@ func (s *Settings) follow(l line) bool {
 		s.Unopened = true
 	}
 	s.Kinship, s.Unstamped, s.Restored, s.Continuity = kinship, nil, false, Continuity{}
+	s.Fleet.Subscription, s.Fleet.Pending, s.Fleet.Told = nil, false, Told{} // the endpoint is the original's
 	s.BecomeCopy()
 	return true
 }

@@ -31,11 +31,13 @@ var fates = map[string]string{
 	"Branch": "D", "Device": "D", "EarlierScopes": "D", "KeyOnlyBefore": "D", "Line": "D", "Unstamped": "D",
 	"UnsureUntil": "D",
 	// These describe the log, or what goes on while it is a member.
-	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Packed": "L", "Fleet.Pending": "L",
-	"Fleet.Subscription": "L", "Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
+	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Packed": "L",
+	"Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
 	"JoinedAt": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
 	"Ousted": "L", "Pushed": "L", "Returns": "L",
 	"Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
+	// These are one device's pushes.
+	"Fleet.Pending": "LD", "Fleet.Subscription": "LD", "Fleet.Told": "LD",
 	// This is one fleet's word.
 	"Fleet.Kept": "LF",
 	// These may be untrue of an older log.

@@ -17,6 +17,15 @@ import (
 // whole. After any other failure the next start, Join or Discard deletes the rest.
 func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error) {
 	// On a full disk only the deletion makes room.
+	untold := saveFarewell(fsys, former)
+	if untold != nil && !errors.Is(untold, disk.ErrFull) {
+		return true, untold
+	}
+	defer func() {
+		if untold != nil && !kept {
+			_ = saveFarewell(fsys, former) // without it, the node tells the keepers only in this run
+		}
+	}()
 	noRoom := saveFormer(fsys, id, former)
 	if noRoom != nil && !errors.Is(noRoom, disk.ErrFull) {
 		return true, noRoom

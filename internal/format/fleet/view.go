@@ -26,6 +26,8 @@ const (
 	Barred
 	NotUnderstood
 	BadEndpoint
+	TooManyDevices
+	NotSubscribed
 )
 
 var refusals = [...]string{
@@ -41,6 +43,8 @@ var refusals = [...]string{
 	Barred:          "the keeper does not serve this member",
 	NotUnderstood:   "the keeper does not understand the request",
 	BadEndpoint:     "the endpoint is not at the fleet's push gateway, or the fleet has none",
+	TooManyDevices:  "16 other devices with this key have subscribed",
+	NotSubscribed:   "the keeper has no subscription of this device",
 }
 
 func (r Refusal) Error() string {

@@ -39,6 +39,7 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 		n.now = now
 		c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = false, before.Paused, before.CreateKey })
 		c.roll.SetLeaving(now, false)
+		c.guest.Restore(before.Fleet.Subscription)
 		n.connect(now)
 	}
 }
@@ -128,7 +129,7 @@ func (c *Channel) leave(done func(error)) *commits.Task {
 // former returns what the folder keeps when it leaves.
 func (c *Channel) former() (former folder.Former, err error) {
 	former = c.held.Former(holdings.Departure{Self: c.node.Key(), Matched: c.syncer.Matched(), LastCopy: c.leavesLastCopy()})
-	former.Holders = c.holdersOf(former.Awaited)
+	former.Holders, former.Farewell = c.holdersOf(former.Awaited), c.guest.Part()
 	former.Keys, err = c.store.KeepKeys()
 	return former, err
 }

@@ -21,6 +21,7 @@ type calling struct {
 	pushSender *push.Sender // nil unless it also has a gateway
 	allowance  visit.Allowance
 	lists      guest.Lists
+	farewells  guest.Farewells
 }
 
 // sessions returns the endpoint, and makes it at first use.
@@ -65,11 +66,11 @@ func (n *Node) sessionsDeadline() mono.Time {
 	if n.endpoint == nil {
 		return mono.Never
 	}
-	return n.endpoint.Deadline()
+	return min(n.endpoint.Deadline(), n.farewells.Deadline())
 }
 
 func (n *Node) flushSessions() {
-	if n.endpoint != nil {
+	if n.farewells.Tick(n.now, n.asleep); n.endpoint != nil {
 		n.endpoint.Flush(n.now)
 	}
 }
@@ -109,6 +110,7 @@ func (p *phone) Guests(yield func(*guest.Guest) bool) {
 	}
 }
 
+func (p *phone) Key() wire.Key            { return (*Node)(p).Key() }
 func (p *phone) Sessions() visit.Sessions { return (*Node)(p).sessions() }
 
 func (p *phone) Inquire(to netip.AddrPort, list *fleet.List) {

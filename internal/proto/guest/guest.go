@@ -1,5 +1,5 @@
 // Package guest is what a member has to settle with its channel's keepers, besides the visits that bring it messages:
-// which fleet's list it goes by (choice.go), having the channel kept (attach.go), its subscription (subscription.go), how far its own
+// which fleet's list it goes by (choice.go), having the channel kept (attach.go), its subscription (subscription.go, farewells.go), how far its own
 // messages are kept (kept.go), and the records that it owes them or its neighbours (owed.go). Package visit makes the calls.
 package guest
 
@@ -56,10 +56,12 @@ type Member interface {
 
 // Config is what a Guest works with.
 type Config struct {
-	Self     wire.Key
-	Settings *folder.Settings
-	Writer   *commits.Writer
-	Guard    *owned.Guard
+	Self      wire.Key
+	Channel   wire.ChannelID
+	Farewells *Farewells
+	Settings  *folder.Settings
+	Writer    *commits.Writer
+	Guard     *owned.Guard
 	// ErrLeft is what calls end with that the member gives up because it leaves.
 	ErrLeft error
 }

@@ -16,6 +16,7 @@ import (
 type Node interface {
 	// Guests yields those of its channels.
 	Guests(yield func(*Guest) bool)
+	Key() wire.Key
 	Sessions() visit.Sessions
 	// Inquire asks whoever is at an address for a later list than that.
 	Inquire(to netip.AddrPort, list *fleet.List)
@@ -26,7 +27,8 @@ type Lists struct {
 	Node Node
 	Rand *rand.Rand
 	// fetching is the call for a newer one, or nil.
-	fetching *session.Call
+	fetching  *session.Call
+	farewells *Farewells
 }
 
 // all returns those that the node's channels and their errands go by.
@@ -41,6 +43,9 @@ func (l *Lists) all() (lists []*fleet.List) {
 		for _, e := range g.errands {
 			add(e.List())
 		}
+	}
+	for _, e := range l.farewells.errands() {
+		add(e.List())
 	}
 	return lists
 }
@@ -82,6 +87,9 @@ func (l *Lists) Fetch(now mono.Time, at fleet.Keeper) {
 	l.fetching = visit.FetchList(now, sessions, at, func(now mono.Time, list *fleet.List) {
 		if l.fetching = nil; list == nil {
 			return
+		}
+		for _, e := range l.farewells.errands() {
+			e.Follow(now, list)
 		}
 		for g := range l.Node.Guests {
 			if visit.EditionOf(g.list).Fleet == list.Fleet {

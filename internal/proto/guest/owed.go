@@ -42,10 +42,10 @@ func (g *Guest) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]
 	}
 }
 
-// Owed counts those records, and a subscription or its end that the keepers have yet to take.
+// Owed counts those records, and a subscription, its pause or its end that the keepers have yet to take.
 func (g *Guest) Owed() int {
 	s := g.config.Settings
-	if g.Subscribed() && (s.Fleet.Pending || s.Departing) {
+	if g.owesWord() {
 		return s.OwedRecords + 1
 	}
 	return s.OwedRecords

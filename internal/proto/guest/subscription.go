@@ -2,34 +2,55 @@ package guest
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-// unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer.
+// The settings say what the keepers should do: push, hold back while the channel is paused, or stop once it is left. They also say
+// what the keepers may have been told. Any difference is owed, across restarts. The member pays whenever the node or the
+// channel is awake, or a call waits for that. A sleeper that is pushed too much will wake and pay. One that is pushed too little
+// will not, so the end of a pause is paid even asleep.
+
+// unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer. It then leaves that to a farewell.
 const unsubscribeWait = time.Minute
 
-// subscription brings the one in the settings to the keepers, whenever the channel is awake or the app waits for that.
 type subscription struct {
-	// offered is the last that an errand has had. Withdraw ends that errand, and is nil once it is over.
+	// offered is the last that an errand has had, and muted says how. Errand and withdraw, which ends it, are nil once it is over.
 	offered  *push.Subscription
+	muted    bool
+	errand   *visit.Errand
 	withdraw func()
 	callers  []*func(error)
+	// storing is true while an offer waits for the settings to say that it may have been made.
+	storing bool
+	// The keepers have refused the pending one: if barred, for a ban, and if unmarked, because its mark made it too long for them.
+	barred, unmarked bool
+	// insists is true once it has repeated its subscription in order to end a pause.
+	insists bool
 	// unsubscribeBy is when a leaver gives up, or 0.
 	unsubscribeBy mono.Time
+	// ended is true once the keepers have taken an end, and parted once a farewell has taken over a leaver's.
+	ended, parted bool
 }
 
 // Subscribe has the keepers push the channel's new messages to a target. It ends like Attach, or with ErrNoFleet.
-// Unless the keepers have refused, the member goes on trying whenever it is awake. A call that another overtakes ends like that one.
+// Unless the keepers have refused, the member goes on trying. A call that another overtakes ends like that one.
 func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
-	s := &g.subscription
-	if g.setSubscription(target); g.member.Visitor() == nil {
+	s, settings := &g.subscription, g.config.Settings
+	// A device with nothing of its own to end means the key's subscription, as after the app was installed anew.
+	forKey := target.Endpoint == "" && settings.Fleet.Subscription == nil && !settings.Fleet.Told.Heard
+	if g.setSubscription(target); forKey {
+		settings.Fleet.Told.Heir, settings.Fleet.Told.Sweeps = fleet.AnyEndpoint, settings.FirstMark == nil
+	}
+	if g.member.Visitor() == nil {
 		g.member.AfterCommit(func(err error) { done(cmp.Or(err, ErrNoFleet)) })
 	} else {
 		s.callers = append(s.callers, &done)
@@ -40,69 +61,144 @@ func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	}
 }
 
+// Restore brings back the subscription, which may be nil, of a member whose departure has failed.
+func (g *Guest) Restore(s *folder.Subscription) {
+	if s != nil {
+		g.setSubscription(push.Target(*s))
+	}
+}
+
 // Subscribed reports whether the keepers may have a subscription of this member.
 func (g *Guest) Subscribed() bool {
 	return g.member.Visitor() != nil && g.config.Settings.Fleet.Subscription != nil
 }
 
+func (g *Guest) channel() wire.ChannelID { return g.config.Channel }
+
+func (g *Guest) wantsPushes() bool {
+	return g.config.Settings.Fleet.Subscription.Live() && !g.config.Settings.Departing
+}
+
 func (g *Guest) setSubscription(target push.Target) {
 	g.stopOffering()
+	g.subscription = subscription{offered: g.subscription.offered, callers: g.subscription.callers, storing: g.subscription.storing}
+	if target.Endpoint != "" {
+		g.config.Farewells.drop(g.channel())
+	}
 	g.config.Writer.Amend(func(s *folder.Settings) {
+		if s.Fleet.Told = s.Fleet.Marked(); !s.Fleet.Pending {
+			s.Fleet.Told.Earlier = s.Fleet.Subscription
+		}
+		if target.Endpoint != "" && s.Fleet.Told.Sweeps {
+			s.Fleet.Told.Sweeps, s.Fleet.Told.Heir = false, 0
+		}
 		s.Fleet.Subscription, s.Fleet.Pending = (*folder.Subscription)(&target), true
 	})
 }
 
 func (g *Guest) stopOffering() {
-	if g.subscription.withdraw != nil {
-		g.subscription.withdraw()
+	s := &g.subscription
+	if s.withdraw != nil {
+		s.withdraw()
 	}
-	g.subscription.withdraw, g.subscription.unsubscribeBy = nil, 0
+	s.errand, s.withdraw, s.unsubscribeBy = nil, nil, 0
+}
+
+// owesWord reports whether the keepers may push otherwise than the settings say.
+func (g *Guest) owesWord() bool {
+	s := g.config.Settings
+	return g.Subscribed() && (s.Fleet.Pending || s.Departing || g.resumes() || g.mutes() && !s.Fleet.Told.Muted)
+}
+
+func (g *Guest) mutes() bool { return g.wantsPushes() && g.config.Settings.Paused }
+
+func (g *Guest) resumes() bool {
+	return g.wantsPushes() && !g.config.Settings.Paused && g.config.Settings.Fleet.Told.MayBeMuted
+}
+
+func (g *Guest) expectsAnswer() bool {
+	return g.owesWord() && (g.subscription.errand == nil || !g.subscription.errand.Stuck())
 }
 
 func (g *Guest) mustOffer() bool {
-	return g.config.Settings.Fleet.Pending && g.Subscribed() && (g.member.Awake() || len(g.subscription.callers) > 0)
+	s, node := &g.subscription, g.config.Farewells
+	return g.owesWord() && !s.storing && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || g.resumes())
+}
+
+// mustPart reports whether a leaver has no subscription to end by itself, and the keepers may have one.
+func (g *Guest) mustPart() bool {
+	return g.config.Settings.Departing && !g.Subscribed() && !g.subscription.parted
 }
 
 func (g *Guest) subscriptionDeadline() mono.Time {
-	if g.mustOffer() != (g.subscription.withdraw != nil) {
+	if s := &g.subscription; g.mustOffer() != (s.errand != nil) || s.errand != nil && s.muted != g.mutes() || g.mustPart() ||
+		g.config.Settings.Departing && g.mustOffer() && g.config.Settings.Fleet.Subscription.Live() {
 		return g.member.Now()
 	}
 	return mono.Never
 }
 
-// TickSubscription offers one that is pending, and ends that of a member that is leaving.
+// Part has the node end the subscription of a member that quits. It returns what the folder must keep for that, or nil.
+func (g *Guest) Part() *folder.Farewell {
+	farewell := g.config.Settings.Farewell()
+	if g.subscription.parted = true; farewell == nil || g.subscription.ended {
+		return nil
+	}
+	g.config.Farewells.add(*farewell)
+	return farewell
+}
+
+// TickSubscription tells the keepers what they are owed.
 func (g *Guest) TickSubscription() {
-	stored, leaving := &g.config.Settings.Fleet, g.config.Settings.Departing && g.Subscribed() && g.member.Awake()
-	if leaving && (!stored.Pending || stored.Subscription.Endpoint != "") {
+	s, stored, leaving := &g.subscription, &g.config.Settings.Fleet, g.config.Settings.Departing
+	if leaving && g.mustOffer() && (!stored.Pending || stored.Subscription.Live()) {
 		g.setSubscription(push.Target{})
 	}
+	if s.muted != g.mutes() {
+		g.stopOffering()
+	}
 	switch self := g.config.Self; {
+	case g.mustPart():
+		g.Part()
 	case !g.mustOffer():
 		g.stopOffering()
-	case !g.config.Guard.MayServe(self) && !g.config.Guard.AwaitsPass(self):
-		g.endSubscribing(fleet.Barred)
-	case g.subscription.withdraw == nil:
+	case stored.Pending && !s.barred && !g.config.Guard.MayServe(self) && !g.config.Guard.AwaitsPass(self):
+		g.conclude(fleet.Barred)
+	case s.errand == nil:
 		g.offerSubscription()
-	case g.subscription.unsubscribeBy != 0 && g.subscription.unsubscribeBy <= g.member.Now():
-		g.endSubscribing(g.config.ErrLeft)
-	case leaving && (len(g.member.Peers()) > 0 || g.subscription.unsubscribeBy != 0):
-		g.subscription.unsubscribeBy = cmp.Or(g.subscription.unsubscribeBy, g.member.Now().Add(unsubscribeWait))
-		g.member.ReviewIn(g.subscription.unsubscribeBy.Sub(g.member.Now()))
+	case s.unsubscribeBy != 0 && s.unsubscribeBy <= g.member.Now():
+		g.conclude(g.config.ErrLeft)
+	case leaving && (len(g.member.Peers()) > 0 || s.barred || s.unsubscribeBy != 0):
+		s.unsubscribeBy = cmp.Or(s.unsubscribeBy, g.member.Now().Add(unsubscribeWait))
+		g.member.ReviewIn(s.unsubscribeBy.Sub(g.member.Now()))
 	}
 }
 
 func (g *Guest) offerSubscription() {
-	s := &push.Subscription{Device: g.config.Self, Serial: push.SerialAt(g.member.Wall()), Target: push.Target(*g.config.Settings.Fleet.Subscription)}
-	if g.subscription.offered != nil {
-		s.Serial = max(s.Serial, g.subscription.offered.Serial+1)
+	s, stored := &g.subscription, &g.config.Settings.Fleet
+	told := stored.Marked()
+	s.muted = g.mutes()
+	if told.MayBeMuted, told.Muted = told.MayBeMuted || s.muted, told.Muted && s.muted; told != stored.Told {
+		s.storing = true
+		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told = told })
+		g.config.Writer.After(func(error) { s.storing = false }) // a full disk must not keep the keepers from being told
+		return
+	}
+	mark := push.Mark{Unit: g.member.Calls().Unit, Heir: told.Heir, Muted: s.muted, Sweeps: told.Sweeps}
+	if s.unmarked {
+		mark = push.Mark{}
+	}
+	offer := &push.Subscription{Device: g.config.Self, Serial: push.SerialAt(g.member.Wall()), Target: mark.On(push.Target(*stored.Subscription))}
+	if s.offered != nil {
+		offer.Serial = max(offer.Serial, s.offered.Serial+1)
 	}
 	end := func(err error) {
-		if g.subscription.offered == s && g.subscription.withdraw != nil {
-			g.endSubscribing(err)
+		if s.offered == offer && s.errand != nil {
+			g.conclude(err)
 		}
 	}
-	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, s)
-	g.subscription.offered, g.subscription.withdraw = s, g.start(e, func(err error) {
+	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner())
+	s.offered, s.errand, s.withdraw = offer, e, g.start(e, func(err error) {
 		if err != nil {
 			end(err)
 			return
@@ -112,15 +208,61 @@ func (g *Guest) offerSubscription() {
 	})
 }
 
-func (g *Guest) endSubscribing(err error) {
-	if g.stopOffering(); !g.closed {
-		g.config.Writer.Amend(func(s *folder.Settings) {
-			if s.Fleet.Pending = false; s.Fleet.Subscription.Endpoint == "" && (err == nil || s.Departing) {
-				s.Fleet.Subscription = nil
-			}
-		})
+// manner leaves a pause to keepers that know devices. Others would let it replace another device's subscription.
+func (g *Guest) manner() visit.Manner {
+	switch stored := &g.config.Settings.Fleet; {
+	case !stored.Pending || g.subscription.barred:
+		return visit.Amending
+	case len(g.subscription.callers) > 0 && stored.Told.Earlier.Live() && stored.Told.Earlier.Endpoint != stored.Subscription.Endpoint:
+		return visit.Replacing
+	}
+	return visit.Fresh
+}
+
+// conclude takes the end of an offer.
+func (g *Guest) conclude(err error) {
+	s, settings := &g.subscription, g.config.Settings
+	refusal, _ := errors.AsType[fleet.Refusal](err)
+	switch g.stopOffering(); {
+	case g.closed:
+	case refusal == fleet.Barred && !s.barred && !settings.Fleet.Subscription.Live():
+		s.barred = true
+		g.member.Touch()
+		return
+	case refusal == fleet.Barred && !s.insists && !settings.Fleet.Pending && g.resumes(): // they would heed a stored pause once they are upgraded
+		g.setSubscription(push.Target(*settings.Fleet.Subscription))
+		s.insists = true
+		return
+	case refusal == fleet.NotUnderstood && s.offered.Overlong():
+		s.unmarked = true
+		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told.Heir = fleet.SumOf(s.Fleet.Subscription.Endpoint) })
+		return
+	default:
+		taken := refusal == 0 && !errors.Is(err, g.config.ErrLeft)
+		s.ended, s.unmarked = taken && !settings.Fleet.Subscription.Live(), false
+		g.config.Writer.Amend(func(*folder.Settings) { g.note(taken) })
+		g.member.StatusChanged()
 	}
 	g.endCalls(err)
+}
+
+// note stores whether the keepers have taken an offer.
+func (g *Guest) note(taken bool) {
+	stored, told := &g.config.Settings.Fleet, &g.config.Settings.Fleet.Told
+	switch {
+	case taken || !stored.Pending: // keepers that refuse a pause know of none
+		if told.Muted, told.MayBeMuted, told.Unended = g.subscription.muted, g.subscription.muted && taken, false; !stored.Subscription.Live() {
+			stored.Subscription = nil
+		}
+		if told.Heard = true; told.Heir == fleet.AnyEndpoint {
+			told.Heir = 0
+		}
+	case g.config.Settings.Departing:
+		stored.Subscription, told.Unended = nil, true
+	default:
+		stored.Subscription = told.Earlier
+	}
+	stored.Pending, told.Earlier, told.Sweeps = false, nil, false
 }
 
 func (g *Guest) endCalls(err error) {

@@ -8,7 +8,7 @@ import (
 // The table is a part of the channel's annex.
 
 // Digest is that of an annex.Part.
-func (p *Pusher) Digest() uint64 { return p.table.digest() }
+func (p *Pusher) Digest() uint64 { return p.table.digest(allRows) }
 
 // Items is that of an annex.Part.
 func (p *Pusher) Items() ([]uint64, func(int) []byte) {

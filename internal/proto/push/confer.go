@@ -29,10 +29,9 @@ const (
 
 // The first byte of a question. The first release with keepers leaves out what is in brackets.
 //
-//	question                          answer
-//	1 | digest[8] | heads             stage | digest[8] | (if it has pushed all: the last entry's age in ms)
-//	2 | first row | digests[8]        next row | rows
-//	(3)                               too many[1] | the hashes[8] of the rows that may be owed reminders
+//	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms)
+//	2 | first row | digests[8] | (scope)            answer: next row | rows
+//	(3)                                             answer: too many[1] | the hashes[8] of the rows that may be owed reminders
 const askStage, askRows, askUnheeded = 1, 2, 3
 
 // stage is where a sibling stands with some heads.
@@ -189,27 +188,40 @@ func (p *Pusher) ask(now mono.Time, seat int, question []byte, done func(mono.Ti
 }
 
 func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
-	digest := p.table.digest()
-	p.ask(now, seat, wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, digest), p.channel.Heads()), func(now mono.Time, r *wire.Reader) {
-		s, at, theirs := &p.siblings[seat], stage(r.Byte()), r.Uint64()
+	own := [scopes]uint64{p.table.digest(latestRows), p.table.digest(allRows)}
+	question := wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, own[latestRows]), p.channel.Heads())
+	p.ask(now, seat, binary.BigEndian.AppendUint64(question, own[allRows]), func(now mono.Time, r *wire.Reader) {
+		s, at := &p.siblings[seat], stage(r.Byte())
+		theirs, of := widest(r.Uint64(), r)
 		finished := r.Len() > 0
 		if finished {
 			p.learnAge(end, now.Add(-time.Duration(r.Count(int(stale.Milliseconds())))*time.Millisecond))
 		}
 		note := func(now mono.Time) {
-			if s.alike = theirs == p.table.digest(); s.alike && finished {
+			if s.alike = theirs == p.table.digest(of); s.alike && finished {
 				at = pushed
+			}
+			if of == latestRows && slices.ContainsFunc(p.table.rows, func(row *subscriber) bool { return row.loud() && row.hash != p.table.latest(row.Device) }) {
+				at = min(at, holding) // it pushes to one device of each key
 			}
 			p.noteStage(now, seat, at, end)
 		}
-		if theirs == digest {
+		if theirs == own[of] {
 			note(now)
 			return
 		}
 		// Any two keepers have all subscriptions between them. So the news counts as kept only once this one has the sibling's.
 		s.stage = lacking
-		p.askRows(now, seat, 0, note)
+		p.askRows(now, seat, 0, of, note)
 	})
+}
+
+// widest returns the digest of all of a sibling's rows if that follows, and otherwise the one of each key's latest.
+func widest(digest uint64, r *wire.Reader) (uint64, scope) {
+	if r.Len() > 0 {
+		return r.Uint64(), allRows
+	}
+	return digest, latestRows
 }
 
 // noteStage takes that of a sibling whose rows this keeper has.
@@ -233,17 +245,17 @@ func (p *Pusher) noteStage(now mono.Time, seat int, at stage, end uint64) {
 }
 
 // askRows copies the parts of a sibling's table that differ, from one of its rows on.
-func (p *Pusher) askRows(now mono.Time, seat int, from uint64, done func(mono.Time)) {
+func (p *Pusher) askRows(now mono.Time, seat int, from uint64, of scope, done func(mono.Time)) {
 	p.table.expire(p.channel.Wall())
 	question := binary.AppendUvarint([]byte{askRows}, from)
-	for _, sum := range p.table.digests() {
+	for _, sum := range p.table.digests(of) {
 		question = binary.BigEndian.AppendUint64(question, sum)
 	}
 	p.siblings[seat].alike = false
-	p.ask(now, seat, question, func(now mono.Time, r *wire.Reader) {
+	p.ask(now, seat, append(question, byte(of)), func(now mono.Time, r *wire.Reader) {
 		next := r.Uvarint()
 		if p.TakeRows(now, r.Bytes(r.Len())); next > from {
-			p.askRows(now, seat, next, done)
+			p.askRows(now, seat, next, of, done)
 		} else {
 			done(now)
 		}
@@ -262,9 +274,10 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	case askUnheeded:
 		return p.unheeded(now)
 	}
-	alike, heads := r.Uint64() == p.table.digest(), r.IDs(nil, 1<<14)
-	at := p.stageWith(now, heads)
-	answer := binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest())
+	theirs, heads := r.Uint64(), r.IDs(nil, 1<<14)
+	theirs, of := widest(theirs, &r)
+	at, alike := p.stageWith(now, heads), theirs == p.table.digest(of)
+	answer := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest(latestRows)), p.table.digest(allRows))
 	if at == pushed && len(p.table.rows) > 0 {
 		answer = binary.AppendUvarint(answer, uint64(p.age(now, p.channel.End()).Milliseconds()))
 	}
@@ -291,13 +304,14 @@ func (p *Pusher) stageWith(now mono.Time, heads []wire.ID) stage {
 }
 
 func (p *Pusher) differingRows(r *wire.Reader) []byte {
-	next, sums := r.Count(len(p.table.rows)), p.table.digests()
-	for i := range sums {
-		sums[i] ^= r.Uint64()
+	next, theirs := r.Count(len(p.table.rows)), [buckets]uint64{}
+	for i := range theirs {
+		theirs[i] = r.Uint64()
 	}
+	of := min(scope(r.Byte()), allRows)
 	var rows []byte
-	for ; next < len(p.table.rows) && len(rows) < rowBytes; next++ {
-		if row := p.table.rows[next]; sums[bucketOf(row.Device)] != 0 {
+	for own := p.table.digests(of); next < len(p.table.rows) && len(rows) < rowBytes; next++ {
+		if row := p.table.rows[next]; own[bucketOf(row.Device)] != theirs[bucketOf(row.Device)] && (of == allRows || row.hash == p.table.latest(row.Device)) {
 			rows = row.Append(rows)
 		}
 	}

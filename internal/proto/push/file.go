@@ -27,6 +27,12 @@ type saving struct {
 // Fault returns why the table's file cannot be read, or nil.
 func (p *Pusher) Fault() error { return p.unread }
 
+// rowOverhead is about what a row takes in the file, besides its endpoint.
+const rowOverhead = 128
+
+// Bytes returns about what the table takes there.
+func (p *Pusher) Bytes() int64 { return int64(p.table.text + rowOverhead*len(p.table.rows)) }
+
 func (p *Pusher) tickFile(now mono.Time) {
 	if now >= p.retryAt && p.unread != nil {
 		// Siblings answer only once they have read their own files.

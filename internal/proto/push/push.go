@@ -5,11 +5,9 @@
 package push
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -113,6 +111,8 @@ type Channel interface {
 	Knows(device wire.Key) bool
 	// Informed is false while the keeper may lack a ban, a redaction or a subscription's end that its siblings have.
 	Informed() bool
+	// Full reports whether a quota is used up, which the table counts against.
+	Full() bool
 	// Seat returns this keeper's seat, or -1, and whether it is the first that is alive.
 	Seat() (seat int, acts bool)
 	// Ask calls the keeper in another seat, which answers by Pusher.Confer. Done gets nil if it refuses.
@@ -190,64 +190,5 @@ func (p *Pusher) barred(now mono.Time) bool {
 	return barred
 }
 
-// Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
-// Only the device may try again with that: it alone can tell a request that came late from one that a wrong clock has dated.
-func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
-	r := wire.NewReader(encoded)
-	s, held, wall := readSubscription(&r), p.table.byDevice[device], p.channel.Wall()
-	least := SerialAt(wall.Add(-maxSkew))
-	if held != nil && !slices.Equal(held.Append(nil), s.Append(nil)) {
-		least = max(least, held.Serial+1)
-	}
-	switch {
-	case r.Err() != nil || s.Device != device:
-		done(fleet.NotUnderstood, 0)
-	case s.Endpoint != "" && !p.sender.gateway.Accepts(s.Target):
-		done(fleet.BadEndpoint, 0)
-	case p.unread != nil:
-		done(fleet.Broken, 0)
-	case held == nil && len(p.table.rows) >= maxSubscribers:
-		done(fleet.Full, 0)
-	case s.Serial < least || s.Serial > max(least, SerialAt(wall.Add(Life))):
-		done(0, max(least, SerialAt(wall)))
-	default:
-		p.take(now, s, 0)
-		p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(refusal, 0) })
-		p.save()
-	}
-}
-
-const (
-	// maxSkew is by how much a subscription's date may lag behind a keeper's clock.
-	maxSkew = time.Minute
-	// barredCheck is how often a keeper that may not push looks whether it may.
-	barredCheck = 250 * time.Millisecond
-)
-
-// take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.
-func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
-	held := p.table.byDevice[s.Device]
-	began, moved := held == nil || held.Endpoint == "", held == nil || !held.equal(s.Target)
-	if !p.table.merge(s) {
-		return
-	}
-	p.unsaved = append(p.unsaved, s.Append(nil))
-	if p.tableChanged(now); !moved {
-		return
-	}
-	row := p.table.byDevice[s.Device]
-	if row.backoff = (backoff{}); row.queued { // the new target inherits the debt
-		p.enqueue(now, row, &p.queue)
-	}
-	if s.Endpoint == "" {
-		return
-	}
-	if began || !row.queued && row.heeded >= row.served {
-		row.from, row.since = p.channel.End(), min(int64(s.Serial), p.channel.Wall().UnixMilli())-doubt.Milliseconds()
-		if row.served, row.heeded = 0, 0; !began {
-			row.from = p.covered
-		}
-	}
-	row.served = min(row.served, row.heeded)
-	p.catchUp(now, row)
-}
+// barredCheck is how often a keeper that may not push looks whether it may.
+const barredCheck = 250 * time.Millisecond

@@ -38,7 +38,7 @@ func TestAKeeperThatLacksASubscribersJoinLeavesThePushToItsSiblings(t *testing.T
 		p.sweep(1, 0, 1)
 		p.covered = 1
 		p.tickSweep(1)
-		if got := stage(p.Confer(1, 1, wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, p.table.digest()), nil))[0]); got != want {
+		if got := stage(p.Confer(1, 1, wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, p.table.digest(latestRows)), nil))[0]); got != want {
 			t.Errorf("knowing the key: %v, it answers %d, and not %d", knows, got, want)
 		}
 	}

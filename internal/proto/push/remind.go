@@ -1,10 +1,12 @@
 package push
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -30,18 +32,45 @@ type reminding struct {
 	standbyUntil mono.Time
 }
 
-// Watches says that a device has all of the log, and waits for more for as long as present is true.
-func (p *Pusher) Watches(device wire.Key, present func() bool) {
-	if row := p.table.byDevice[device]; row != nil {
+// Step is a set of things that a visitor has done.
+type Step uint8
+
+const (
+	// Looked means that it has come for the news, and Fetched that it has all that its last look was shown.
+	Looked Step = 1 << iota
+	Fetched
+	// Read means that its app has read all of the log.
+	Read
+)
+
+// Visits takes a device's steps. One that has no row of its own may have subscribed before it knew of marks.
+func (p *Pusher) Visits(device wire.Key, unit fleet.Unit, step Step) {
+	unmarked := p.table.find(device, 0)
+	if unmarked != nil {
+		unmarked.spokenFor = unit != 0
+	}
+	row := cmp.Or(p.table.find(device, unit), unmarked)
+	if row == nil {
+		return
+	}
+	if step&Looked != 0 {
+		row.looked, row.sought = p.channel.End(), row.posted
+	}
+	if step&Fetched != 0 {
+		row.heeded, row.fetched, row.reminders = max(row.heeded, min(row.sought, row.posted)), row.looked, 0
+	}
+	if step&Read != 0 {
 		row.settle(p.channel.End())
-		row.present = present
 	}
 }
 
-// Looks says that a device has come for the news.
-func (p *Pusher) Looks(device wire.Key) {
-	if row := p.table.byDevice[device]; row != nil {
-		row.heeded, row.reminders, row.looked = max(row.heeded, row.posted), 0, p.channel.End()
+// Watches says that some device of a key has all of the log, and waits for more for as long as present is true.
+// One that knows no marks reports no reading, so it is taken to have read that.
+func (p *Pusher) Watches(device wire.Key, present func() bool) {
+	for _, row := range p.table.byKey[device] {
+		if row.present = present; row.Unit == 0 && !row.spokenFor {
+			row.settle(p.channel.End())
+		}
 	}
 }
 
@@ -88,7 +117,7 @@ func (p *Pusher) takeOver(now mono.Time) {
 		return
 	}
 	for _, row := range p.table.rows {
-		row.settle(row.looked)
+		row.settle(row.fetched)
 	}
 	p.standbyUntil = 0
 	p.sweep(now, p.standbyAfter, p.covered)
@@ -102,7 +131,7 @@ func (p *Pusher) unheeded(now mono.Time) []byte {
 	}
 	answer := []byte{listed}
 	for _, row := range p.table.rows {
-		if row.heeded < row.served || row.newsAfter(max(row.looked, row.heeded), pushed) != nil {
+		if row.heeded < row.served || row.newsAfter(max(row.fetched, row.heeded), pushed) != nil {
 			answer = binary.BigEndian.AppendUint64(answer, row.hash)
 		}
 	}
@@ -124,7 +153,7 @@ func (p *Pusher) askUnheeded(now mono.Time, seat int, end uint64) {
 		}
 		for _, row := range p.table.rows {
 			if !all && !owed[row.hash] {
-				row.looked = max(row.looked, end)
+				row.fetched = max(row.fetched, end)
 			}
 		}
 		if end > p.covered && (all || len(owed) > 0) {

@@ -34,8 +34,10 @@ type debt struct {
 	// It is owed the entries after from, and those that have arrived since a time in Unix milliseconds.
 	from  uint64
 	since int64
-	// A push has begun up to posted, and none is needed up to served. Up to heeded, no reminder is. Looked is the end at its last look.
-	posted, served, heeded, looked uint64
+	// A push has begun up to posted, and none is needed up to served. Up to heeded, no reminder is.
+	posted, served, heeded uint64
+	// At its last look the log ended at looked, and a push had begun up to sought. It is known to have the log up to fetched.
+	looked, sought, fetched uint64
 	// queued is true while a push to it waits or is on its way. It was last owed one anew at owedAt.
 	queued bool
 	owedAt mono.Time
@@ -46,13 +48,16 @@ type debt struct {
 	overdue   bool
 }
 
+// owing reports whether a push or a reminder may yet follow.
+func (d *debt) owing() bool { return d.queued || d.heeded < d.served }
+
 // settle ends the debt up to an end of the log.
 func (d *debt) settle(end uint64) { d.served, d.heeded = max(d.served, end), max(d.heeded, end) }
 
 // newsAfter returns the first of some notices that is for a subscriber which needs none up to an end, or nil.
 func (row *subscriber) newsAfter(end uint64, notices []notice) *notice {
 	for i, n := range notices {
-		if row.Endpoint != "" && n.Message.Author != row.Device && n.Index > end && (n.Index > row.from || n.Arrived.UnixMilli() >= row.since) {
+		if row.loud() && n.Message.Author != row.Device && n.Index > end && (n.Index > row.from || n.Arrived.UnixMilli() >= row.since) {
 			return &notices[i]
 		}
 	}
@@ -123,11 +128,11 @@ func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 	p.notices, p.noticed, p.sweptAt, p.reached, p.partial, p.standbyUntil = news, upTo, now, false, false, 0
 	p.table.expire(p.channel.Wall())
 	for _, row := range p.table.rows {
-		if !row.queued && row.heeded >= row.served {
+		if !row.owing() {
 			row.settle(after)
 		}
 		switch {
-		case row.Endpoint == "":
+		case !row.loud():
 		case row.present != nil && row.present():
 			p.enqueue(now, row, &p.deferred)
 		default:
@@ -190,26 +195,26 @@ func (p *Pusher) postNext(now mono.Time) bool {
 	p.queue = p.queue[1:]
 	n := p.owed(now, row)
 	if n == nil {
-		p.partial = p.partial || row.Endpoint != "" && !p.channel.Knows(row.Device)
+		p.partial = p.partial || row.loud() && !p.channel.Knows(row.Device)
 		p.finish(row)
 		return false
 	}
-	to := row.Subscription
+	to := row.word
 	row.posted = n.Index
-	p.sender.post(Push{row.Target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
+	p.sender.post(Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true
 }
 
 // conclude takes the result of a push to what a row then was.
-func (p *Pusher) conclude(now mono.Time, row *subscriber, to Subscription, result Result) {
-	moved := !row.equal(to.Target)
+func (p *Pusher) conclude(now mono.Time, row *subscriber, to word, result Result) {
+	moved := !row.target.equal(to.target)
 	switch {
 	case result.Outcome == Sent && !moved:
 		row.served, row.overdue, row.backoff = max(row.served, row.posted), false, backoff{}
 		p.reached, p.outAt = true, mono.Never
 		p.await(now, row)
 	case result.Outcome == Gone && row.Serial == to.Serial:
-		p.take(now, Subscription{Device: row.Device, Serial: to.Serial + 1}, 0)
+		p.end(now, row)
 		p.save()
 	case now.Sub(row.owedAt) >= retryFor:
 		row.settle(max(row.served, row.posted))

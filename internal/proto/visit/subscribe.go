@@ -1,41 +1,120 @@
 package visit
 
 import (
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/push"
 )
 
-type subscription struct{ *push.Subscription }
+// kindAmend is kindSubscribe for a device that has subscribed before. It shows no proof and needs no role, since the caller may
+// have deleted the channel or been banned. So keepers that do not know it answer fleet.Barred.
+const kindAmend kind = 20
 
-// Subscribe returns the errand for a subscription. It changes the serial if a keeper names another.
-func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription) *Errand {
-	return newErrand(now, config, list, subscription{s})
+// staleFor is how long a keeper that is cut off goes on pushing by the table that it has.
+const staleFor = 4 * time.Second
+
+// Manner is how a subscription is handed over.
+type Manner uint8
+
+const (
+	// Fresh is for one that two keepers must have.
+	Fresh Manner = iota
+	// Replacing is Fresh, and then waits until the third cannot push to the former endpoint.
+	Replacing
+	// Amending changes one that a single keeper may have. It fails with fleet.Barred if no keeper knows the call.
+	Amending
+	// Guessing is Amending for one that the device knows nothing of.
+	Guessing
+)
+
+type subscription struct {
+	*push.Subscription
+	manner Manner
+	// acceptedAt is since when two keepers have it, or mono.Never.
+	acceptedAt mono.Time
 }
 
-func (s subscription) request(int) (kind, []byte) { return kindSubscribe, s.Append(nil) }
+// Subscribe returns the errand for a subscription. It changes the serial if a keeper names another.
+func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription, manner Manner) *Errand {
+	if manner >= Amending {
+		config.Outside, config.Secret = config.channelID(), wire.Secret{}
+	}
+	return newErrand(now, config, list, &subscription{s, manner, mono.Never})
+}
 
-func (s subscription) read(_ int, answer *wire.Reader) progress {
+// Stuck reports whether the keepers do not take a subscription for now.
+func (e *Errand) Stuck() bool { return e.stuck }
+
+func (s *subscription) request(int) (kind, []byte) {
+	if s.manner >= Amending {
+		return kindAmend, s.Append(nil)
+	}
+	return kindSubscribe, s.Append(nil)
+}
+
+func (s *subscription) read(_ int, answer *wire.Reader) progress {
 	if serial := answer.Uvarint(); serial != 0 {
-		s.Serial = serial
+		s.Serial, s.acceptedAt = serial, mono.Never
 		return changed
 	}
 	return handedOver
 }
 
-func (subscription) outcome(now mono.Time, e *Errand, accepted bool, refusal fleet.Refusal) (bool, fleet.Refusal) {
+func (d *Desk) answerSubscriber(request session.Request) func(fleet.Refusal, uint64) {
+	return func(refusal fleet.Refusal, serial uint64) {
+		request.Answer(binary.AppendUvarint(standing{refusal: refusal, list: d.keeper.List().Number}.append(nil), serial))
+	}
+}
+
+// count returns how many keepers' last answer was one of some refusals.
+func (p *poll) count(refusals ...fleet.Refusal) (count int) {
+	for _, v := range p.voters {
+		if slices.Contains(refusals, v.refusal) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *subscription) outcome(now mono.Time, e *Errand, accepted bool, refusal fleet.Refusal) (bool, fleet.Refusal) {
 	e.judge(now, &e.guest)
 	first := e.voters[0]
 	switch {
-	case accepted: // but the first seat pushes, and would go on with the old endpoint until it heard from the others
+	case accepted && s.manner == Replacing:
+		s.acceptedAt = min(s.acceptedAt, now)
+		e.tickBy(s.acceptedAt.Add(staleFor))
+		return !slices.Contains(e.accepted[:], false) || now.Sub(s.acceptedAt) >= staleFor, 0
+	case accepted: // but the first seat pushes, and would go by its old table until it heard from the others
 		return e.stuck || first.call == nil || first.refusal != 0 || e.failing(0), 0
-	case e.stuck && slices.ContainsFunc(e.voters[:], func(v voter) bool { return v.refusal == fleet.Barred }) && !slices.Contains(e.accepted[:], true):
+	case s.manner >= Amending && e.count(fleet.BadEndpoint, fleet.TooManyDevices, fleet.NotUnderstood) < fleet.Quorum:
+		return s.amended(e)
+	case e.stuck && e.count(fleet.Barred) > 0 && !slices.Contains(e.accepted[:], true):
 		return false, fleet.Barred
+	case refusal == fleet.BadEndpoint && s.Endpoint == "": // they have no gateway
+		return true, 0
 	case refusal == fleet.Broken: // disks get mended
 		return false, 0
 	}
 	return false, refusal
+}
+
+// amended is the outcome of an amendment that fewer than two keepers have taken. One that has tells its siblings.
+func (s *subscription) amended(e *Errand) (bool, fleet.Refusal) {
+	needed, old, done := fleet.Seats, e.count(fleet.Barred), e.count(fleet.NotSubscribed, fleet.NoTicket)
+	if s.manner == Guessing {
+		needed = fleet.Quorum
+	}
+	if slices.Contains(e.accepted[:], true) {
+		done++
+	}
+	if done == 0 && old >= needed {
+		return false, fleet.Barred
+	}
+	return done+old >= needed, 0
 }

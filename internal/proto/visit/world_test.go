@@ -249,7 +249,6 @@ func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) { return n.view, 0
 func (n *node) Subscribe(_ wire.Key, _ []byte, done func(fleet.Refusal, uint64)) { done(0, 0) }
 
 func (n *node) Summons() Summons               { return n.summons }
-func (n *node) Looks(wire.Key)                 {}
 func (n *node) Watches(wire.Key, func() bool)  {}
 func (n *node) Confer(wire.Key, []byte) []byte { return nil }
 

@@ -1,0 +1,144 @@
+package folder
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path"
+	"strings"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/smallfile"
+)
+
+// Live reports whether a subscription, which may be nil, asks for pushes.
+func (s *Subscription) Live() bool { return s != nil && s.Endpoint != "" }
+
+// Told is what the keepers may have been told of a member's pushes.
+type Told struct {
+	// Earlier is what they had before the subscription that is pending. It stands if they refuse that.
+	Earlier *Subscription `json:"earlier,omitempty"`
+	// Marked is true once the member's subscriptions have a push.Mark, which Heir and Sweeps go into.
+	Marked bool              `json:"marked,omitempty"`
+	Heir   fleet.EndpointSum `json:"heir,omitempty"`
+	Sweeps bool              `json:"sweeps,omitempty"`
+	// Heard is true once they have taken any of those.
+	Heard bool `json:"heard,omitempty"`
+	// Muted is true if they are known to hold the pushes back, and MayBeMuted from before they are asked to until they have stopped.
+	Muted      bool `json:"muted,omitempty"`
+	MayBeMuted bool `json:"may_be_muted,omitempty"`
+	// Unended is true if a leaver has failed to end its subscription.
+	Unended bool `json:"unended,omitempty"`
+}
+
+// Marked returns Told for the next subscription, which takes the place of any that an older version has made.
+func (f *Fleet) Marked() Told {
+	told := f.Told
+	switch {
+	case told.Marked || f.Subscription == nil:
+	case f.Pending || !f.Subscription.Live():
+		told.Heir = fleet.AnyEndpoint
+	default:
+		told.Heir = fleet.SumOf(f.Subscription.Endpoint)
+	}
+	told.Marked = true
+	return told
+}
+
+// Unit tells the keepers this device from others with its key. It outlasts a restore and a departure.
+func (m *Membership) Unit() fleet.Unit {
+	scope := m.Scope()
+	sum := sha256.Sum256(append([]byte("skein push unit "), scope[:]...))
+	return max(1, fleet.Unit(binary.BigEndian.Uint32(sum[:])))
+}
+
+// Farewell is the end of a subscription that a folder owes the keepers of a channel that it has left. It does not open the channel.
+type Farewell struct {
+	Channel [len(wire.ChannelID{})]byte `json:"channel"`
+	List    []byte                      `json:"list"`
+	Unit    fleet.Unit                  `json:"unit"`
+	Heir    fleet.EndpointSum           `json:"heir,omitempty"`
+	// Known is false if the folder remembers no subscription.
+	Known bool `json:"known,omitempty"`
+	// LeftAt is in Unix milliseconds.
+	LeftAt int64 `json:"left_at"`
+}
+
+const farewellExt = ".farewell"
+
+func farewellFile(id wire.ChannelID) string {
+	return strings.TrimSuffix(formerFile(id), formerExt) + farewellExt
+}
+
+// Farewell returns what the member would owe if it left now, or nil.
+func (s *Settings) Farewell() *Farewell {
+	if s.Fleet.List == nil || s.Ticket != nil {
+		return nil
+	}
+	return &Farewell{
+		Channel: s.Secret.Channel(), List: s.Fleet.List, Unit: s.Unit(), Heir: s.Fleet.Marked().Heir, Known: s.Fleet.Subscription != nil || s.Fleet.Told.Unended,
+	}
+}
+
+func saveFarewell(fsys disk.FS, former Former) error {
+	if former.Farewell == nil {
+		return nil
+	}
+	farewell := *former.Farewell
+	farewell.LeftAt = former.LeftAt
+	data, err := json.Marshal(farewell)
+	if err != nil {
+		return err
+	}
+	return smallfile.Write(fsys, farewellFile(farewell.Channel), data)
+}
+
+func farewellFiles(fsys disk.FS) (files []string, err error) {
+	names, err := fsys.List(channelsDir)
+	for _, name := range names {
+		if path.Ext(name) == farewellExt {
+			files = append(files, path.Join(channelsDir, name))
+		}
+	}
+	return files, err
+}
+
+// LoadFarewells returns those that can be read just now. It deletes those from before a time.
+func LoadFarewells(fsys disk.FS, oldest time.Time) (all []Farewell) {
+	files, _ := farewellFiles(fsys) // the next start looks again
+	for _, file := range files {
+		var farewell Farewell
+		data, err := smallfile.Peek(fsys, file)
+		if err == nil {
+			err = json.Unmarshal(data, &farewell)
+		}
+		if err == nil && farewell.LeftAt >= oldest.UnixMilli() {
+			all = append(all, farewell)
+		} else if err == nil || lostForGood(err) {
+			_ = fsys.Remove(file)
+		}
+	}
+	return all
+}
+
+// RemoveFarewell deletes one that is no longer owed.
+func RemoveFarewell(fsys disk.FS, id wire.ChannelID) error {
+	return removeFarewells(fsys, []string{farewellFile(id)})
+}
+
+func removeFarewells(fsys disk.FS, files []string) error {
+	for _, file := range files {
+		if err := fsys.Remove(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := fsys.SyncDir(channelsDir); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package guest
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// A node that has quit a kept channel owes the keepers the end of its subscription. One that knows of none tells them too,
+// since its folder may be an old copy.
+
+// maxBidding is how many farewells are on their way at once. Each has its turn for biddingTurn while others wait.
+const maxBidding, biddingTurn = 64, 10 * time.Second
+
+// Farewells brings those to the keepers. It also knows when a channel that is off the network may tell them of its pushes.
+type Farewells struct {
+	Lists   *Lists
+	FS      disk.FS
+	Commits *commits.Pipeline
+	Wall    func() time.Time
+
+	owed    []*farewell
+	callers []*caller
+	// awake is true unless the whole node sleeps.
+	awake bool
+	due   mono.Time
+}
+
+type farewell struct {
+	folder.Farewell
+	list *fleet.List
+	// errand is nil unless it is on its way, which it has been since beganAt.
+	errand  *visit.Errand
+	beganAt mono.Time
+}
+
+// caller waits for the keepers to be told of a channel's pushes.
+type caller struct {
+	channel wire.ChannelID
+	done    func()
+}
+
+// Load takes up those that the folder has stored.
+func (f *Farewells) Load() {
+	f.due, f.Lists.farewells = mono.Never, f
+	for _, stored := range folder.LoadFarewells(f.FS, f.Wall().Add(-push.Life)) {
+		f.add(stored)
+	}
+}
+
+func (f *Farewells) add(stored folder.Farewell) {
+	if list, err := fleet.ParseList(stored.List); err == nil {
+		f.forget(stored.Channel)
+		f.owed = append(f.owed, &farewell{Farewell: stored, list: list})
+	}
+}
+
+// forget ends a channel's for this run, and reports whether there was one.
+func (f *Farewells) forget(channel wire.ChannelID) bool {
+	at := slices.IndexFunc(f.owed, func(w *farewell) bool { return w.Channel == channel })
+	if at >= 0 {
+		f.owed[at].hush()
+		f.owed = slices.Delete(f.owed, at, at+1)
+	}
+	return at >= 0
+}
+
+// drop ends a channel's for good.
+func (f *Farewells) drop(channel wire.ChannelID) {
+	if f.forget(channel) {
+		f.Commits.Enqueue(func() *commits.Task { // after a failure, the next start comes to the same end
+			return &commits.Task{Run: func() error { return folder.RemoveFarewell(f.FS, channel) }, Finish: func(error) {}}
+		})
+	}
+}
+
+func (w *farewell) hush() {
+	if w.errand != nil {
+		w.errand.Cancel()
+		w.list, w.errand = w.errand.List(), nil
+	}
+}
+
+// errands returns those that are on their way.
+func (f *Farewells) errands() (errands []*visit.Errand) {
+	for _, w := range f.owed {
+		if w.errand != nil {
+			errands = append(errands, w.errand)
+		}
+	}
+	return errands
+}
+
+// Await has a channel's keepers told of a pause, its end or a departure, even if the node sleeps. It calls done once
+// they have been, or do not answer. Done must not call the node.
+func (f *Farewells) Await(channel wire.ChannelID, done func()) (stop func()) {
+	c := &caller{channel, done}
+	f.callers = append(f.callers, c)
+	f.touchGuests()
+	return func() {
+		f.callers = slices.DeleteFunc(f.callers, func(other *caller) bool { return other == c })
+		f.touchGuests()
+	}
+}
+
+func (f *Farewells) awaited(channel wire.ChannelID) bool {
+	return slices.ContainsFunc(f.callers, func(c *caller) bool { return c.channel == channel })
+}
+
+// touchGuests has the channels that owe a word look whether they may say it.
+func (f *Farewells) touchGuests() {
+	for g := range f.Lists.Node.Guests {
+		if g.owesWord() {
+			g.member.Touch()
+			f.due = g.member.Now()
+		}
+	}
+}
+
+func (f *Farewells) anyGuest(is func(*Guest) bool) bool {
+	for g := range f.Lists.Node.Guests {
+		if is(g) {
+			return true
+		}
+	}
+	return false
+}
+
+// Deadline returns when Tick is next due.
+func (f *Farewells) Deadline() mono.Time { return f.due }
+
+// Tick goes on with the farewells. It must follow each input.
+func (f *Farewells) Tick(now mono.Time, asleep bool) {
+	if f.due = mono.Never; f.awake == asleep {
+		f.awake = !asleep
+		f.touchGuests()
+	}
+	if len(f.owed) > 0 {
+		online, bidding := f.awake || f.anyGuest(func(g *Guest) bool { return g.member.Awake() }), 0
+		for _, w := range slices.Clone(f.owed) {
+			if online && bidding < maxBidding || f.awaited(w.Channel) && (online || w.Known) {
+				bidding++
+				f.bid(now, w)
+			} else {
+				w.hush()
+			}
+		}
+	}
+	f.callers = slices.DeleteFunc(f.callers, func(c *caller) bool {
+		if f.anyGuest(func(g *Guest) bool { return g.channel() == c.channel && g.expectsAnswer() }) ||
+			slices.ContainsFunc(f.owed, func(w *farewell) bool { return w.Channel == c.channel && w.errand != nil && !w.errand.Stuck() }) {
+			return false
+		}
+		c.done()
+		f.touchGuests()
+		f.due = now
+		return true
+	})
+}
+
+func (f *Farewells) bid(now mono.Time, w *farewell) {
+	if w.errand == nil {
+		if f.anyGuest(func(g *Guest) bool { return g.channel() == w.Channel && g.wantsPushes() }) { // it has joined and subscribed again
+			f.drop(w.Channel)
+			return
+		}
+		manner, mark := visit.Guessing, push.Mark{Unit: w.Unit, Heir: w.Heir}
+		if w.Known {
+			manner = visit.Amending
+		}
+		end := &push.Subscription{Device: f.Lists.Node.Key(), Serial: push.SerialAt(f.Wall()), Target: mark.On(push.Target{})}
+		calls := visit.Config{Outside: w.Channel, Sessions: f.Lists.Node.Sessions(), Touch: func() {}}
+		w.errand, w.beganAt = visit.Subscribe(now, calls, w.list, end, manner), now
+	}
+	switch list, err := w.errand.Tick(now); {
+	case list != nil || err != nil && !w.Known:
+		f.drop(w.Channel)
+		f.due = now
+	case err != nil: // the keepers may have been upgraded by the next start
+		f.forget(w.Channel)
+		f.due = now
+	case len(f.owed) <= maxBidding:
+		f.due = min(f.due, w.errand.Deadline())
+	case now.Sub(w.beganAt) < biddingTurn:
+		f.due = min(f.due, w.errand.Deadline(), w.beganAt.Add(biddingTurn))
+	default:
+		f.forget(w.Channel)
+		f.owed, f.due = append(f.owed, w), now
+	}
+}

@@ -1,0 +1,49 @@
+package hosted
+
+import (
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// Bytes returns the size of the subscriptions on disk. The channel may be nil.
+func (c *Channel) Bytes() int64 {
+	if c == nil || c.pusher == nil {
+		return 0
+	}
+	return c.pusher.Bytes()
+}
+
+func (s shelf) Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal, uint64)) {
+	if s.pusher == nil {
+		done(fleet.BadEndpoint, 0)
+		return
+	}
+	s.pusher.Subscribe(s.Now(), device, subscription, done)
+}
+
+func (s shelf) Amend(device wire.Key, subscription []byte, done func(fleet.Refusal, uint64)) {
+	switch _, refusal := s.View(); {
+	case refusal != 0:
+		done(refusal, 0)
+	case s.pusher == nil:
+		done(fleet.NotSubscribed, 0)
+	default:
+		s.pusher.Amend(s.Now(), device, subscription, done)
+	}
+}
+
+func (s shelf) Visits(device wire.Key, unit fleet.Unit, step push.Step) {
+	if step&push.Looked != 0 {
+		s.looks.Add(s.Now(), rationMemory, 1)
+	}
+	if s.pusher != nil {
+		s.pusher.Visits(device, unit, step)
+	}
+}
+
+func (s shelf) Watches(device wire.Key, present func() bool) {
+	if s.pusher != nil {
+		s.pusher.Watches(device, present)
+	}
+}

@@ -1,0 +1,169 @@
+package push
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+const (
+	// maxSkew is by how much a subscription's date may lag behind a keeper's clock.
+	maxSkew = time.Minute
+	// maxDevices bounds a key's subscriptions, and maxRowsOfKey its rows, which include the ends.
+	maxDevices, maxRowsOfKey = 16, 256
+	// freeRows is how many a channel may have although its quota is used up.
+	freeRows = 64
+)
+
+// Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
+// Only the device may try again with that: it alone can tell a request that came late from one that a wrong clock has dated.
+func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
+	if row := parseRow(device, encoded); row == nil {
+		done(fleet.NotUnderstood, 0)
+	} else {
+		p.write(now, row, maxSkew, done)
+	}
+}
+
+// Amend is Subscribe for a device that has a row already. So it needs neither a role nor the channel's secret.
+func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
+	row := parseRow(device, encoded)
+	switch {
+	case row == nil:
+		done(fleet.NotUnderstood, 0)
+	case slices.ContainsFunc(p.table.byKey[device], row.follows):
+		p.write(now, row, stale, done) // a channel that was resumed offline is owed what has come since
+	case p.unread != nil || !p.channel.Informed():
+		done(fleet.Opening, 0)
+	default:
+		done(fleet.NotSubscribed, 0)
+	}
+}
+
+func parseRow(device wire.Key, encoded []byte) *subscriber {
+	r := wire.NewReader(encoded)
+	if s := readSubscription(&r); r.Err() == nil && s.Device == device {
+		return &subscriber{word: wordOf(s)}
+	}
+	return nil
+}
+
+// write stores a row whose date may lag by so much.
+func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done func(fleet.Refusal, uint64)) {
+	wall, held := p.channel.Wall(), p.table.find(row.Device, row.Unit)
+	least := SerialAt(wall.Add(-lag))
+	for _, other := range p.table.byKey[row.Device] {
+		if held == nil || held.hash != row.hash {
+			least = max(least, other.Serial+2) // the end of that one may come between
+		}
+	}
+	switch refusal := p.refuses(row); {
+	case refusal != 0:
+		done(refusal, 0)
+		return
+	case row.Serial < least || row.Serial > max(least, SerialAt(wall.Add(Life))):
+		done(0, max(least, SerialAt(wall.Add(maxSkew-lag))))
+		return
+	case held == nil && p.crowded(row.Device): // an end needs no row of its own
+		p.retire(now, row)
+	default:
+		p.take(now, row.Subscription, 0)
+	}
+	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(refusal, 0) })
+	p.save()
+}
+
+func (p *Pusher) refuses(row *subscriber) fleet.Refusal {
+	others, renews := 0, false
+	for _, other := range p.table.byKey[row.Device] {
+		if own := row.follows(other) || row.target.Endpoint == other.target.Endpoint; other.live() && !own {
+			others++
+		}
+		renews = renews || row.follows(other)
+	}
+	switch {
+	case row.live() && !p.sender.gateway.Accepts(row.target):
+		return fleet.BadEndpoint
+	case p.unread != nil:
+		return fleet.Broken
+	case !row.live():
+	case !renews && p.crowded(row.Device):
+		return fleet.Full
+	case others >= maxDevices && row.Unit != 0 && !p.table.find(row.Device, row.Unit).live():
+		return fleet.TooManyDevices
+	}
+	return 0
+}
+
+// crowded reports whether the table has no room for another row of a key.
+func (p *Pusher) crowded(device wire.Key) bool {
+	return len(p.table.rows) >= maxSubscribers || len(p.table.byKey[device]) >= maxRowsOfKey || len(p.table.rows) >= freeRows && p.channel.Full()
+}
+
+// follows reports whether a row is from the same device as another of its key.
+func (row *subscriber) follows(other *subscriber) bool {
+	return row.Unit == other.Unit || other.Unit == 0 && other.live() && (row.Heir == fleet.AnyEndpoint || row.Heir == fleet.SumOf(other.target.Endpoint))
+}
+
+// ends reports whether a row takes the place of another of its key. The same endpoint shows a folder that was made anew.
+func (row *subscriber) ends(other *subscriber) bool {
+	return other.live() && row.later(other.word) && (row.Sweeps || row.follows(other) || row.target.Endpoint == other.target.Endpoint)
+}
+
+// retire ends the subscriptions that a row takes the place of, or else that row if it is one. Every keeper makes the same ends.
+func (p *Pusher) retire(now mono.Time, row *subscriber) {
+	for _, other := range p.table.byKey[row.Device] {
+		if other.ends(row) {
+			p.end(now, row)
+		} else if row.ends(other) {
+			p.handOn(now, other, row)
+			p.end(now, other)
+		}
+	}
+}
+
+func (p *Pusher) end(now mono.Time, row *subscriber) {
+	p.take(now, Subscription{Device: row.Device, Serial: row.Serial + 1, Target: Mark{Unit: row.Unit}.On(Target{})}, 0)
+}
+
+// handOn has what one row is still owed pushed to another.
+func (p *Pusher) handOn(now mono.Time, from, to *subscriber) {
+	if from.owing() && to.loud() {
+		to.from, to.since, to.heeded, to.served = from.from, from.since, from.heeded, min(from.served, from.heeded)
+		p.enqueue(now, to, &p.queue)
+	}
+}
+
+// take merges a subscription, which may have been made so much before its date. The siblings hear of it soon, in case they lack it.
+func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
+	row, before := p.table.merge(s)
+	if row == nil {
+		return
+	}
+	p.unsaved = append(p.unsaved, s.Append(nil))
+	if p.tableChanged(now); !row.target.equal(before.target) || row.Muted != before.Muted {
+		p.redirect(now, row, before.loud(), doubt)
+	}
+	p.retire(now, row)
+}
+
+// redirect follows a change of where a row's pushes go. A target that follows another inherits its debt.
+func (p *Pusher) redirect(now mono.Time, row *subscriber, inherits bool, doubt time.Duration) {
+	if row.backoff = (backoff{}); row.queued {
+		p.enqueue(now, row, &p.queue)
+	}
+	if !row.loud() {
+		return
+	}
+	if !inherits || !row.owing() {
+		row.from, row.since = p.channel.End(), min(int64(row.Serial), p.channel.Wall().UnixMilli())-doubt.Milliseconds()
+		if row.served, row.heeded = 0, 0; inherits {
+			row.from = p.covered
+		}
+	}
+	row.served, row.reminders = min(row.served, row.heeded), 0
+	p.catchUp(now, row)
+}

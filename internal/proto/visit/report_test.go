@@ -1,0 +1,13 @@
+package visit
+
+import (
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// Package keeper tests these calls, with whole nodes.
+
+func (*node) Visits(wire.Key, fleet.Unit, push.Step) {}
+
+func (*node) Amend(_ wire.Key, _ []byte, done func(fleet.Refusal, uint64)) { done(0, 0) }
