@@ -15,11 +15,12 @@ func TestAReplyNeverOvertakesThePushThatItAnswers(t *testing.T) {
 	p := NewKeptPair(t, gateway)
 	p.Bob.Node.Wake()
 	Check(p.Bob.Subscribe(ctx, Must(key.Subscription(gateway+"/bob"))))
-	Check(p.Bob.Pause())
+	p.Bob.Node.Sleep()
 	question := p.Ann.Say("lunch?")
 	if m, whole, err := p.Bob.Node.OpenPush(Must(key.Decrypt(next()))); err != nil || !whole || m.ID != question {
 		t.Fatalf("the push opens as %+v, %v, %v", m, whole, err)
 	}
+	Check(p.Bob.Pause())
 	p.Bob.Stop()
 	p.Bob.Restart()
 	for _, answers := range [][]skein.ID{nil, {question}} {

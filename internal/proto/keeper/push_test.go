@@ -166,7 +166,7 @@ func TestABusyGatewayIsTriedEverMoreRarelyAndAGoneEndpointNoMore(t *testing.T) {
 	}
 }
 
-func TestAPhoneOnAVisitGetsNoPush(t *testing.T) {
+func TestAVisitorGetsNoPushOfWhatItsAppHasRead(t *testing.T) {
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)
 	w.run(15 * time.Second) // it ends its first join
@@ -174,6 +174,8 @@ func TestAPhoneOnAVisitGetsNoPush(t *testing.T) {
 	w.bob.phone.Wake(w.now)
 	w.run(time.Second)
 	live := w.ann.keep("live")
+	w.within(200*time.Millisecond, "the message", func() bool { return w.bob.Holds(live) })
+	w.bob.AppHasRead(w.now, w.bob.End())
 	w.run(5 * time.Second)
 	if w.bob.phone.Node = nil; !w.bob.Holds(live) { // with no goodbye
 		t.Error("Bob lacks the message")
