@@ -143,6 +143,7 @@ func (g *Group) Spare(now mono.Time, addrs []netip.AddrPort) {
 
 func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
 	r := &g.rendezvous
+	v.named = append(append(v.named[:0], answer.Seniors...), answer.Others...)
 	if other := func(c link.Contact) bool { return !slices.Contains(r.spared, c.Addr) }; !slices.ContainsFunc(answer.Seniors, other) && !slices.ContainsFunc(answer.Others, other) {
 		answer = &introducer.Answer{Rank: answer.Rank}
 	}
@@ -238,4 +239,14 @@ func relayedPause(took time.Duration) time.Duration {
 		return 0
 	}
 	return min(took/3, openingLife/2)
+}
+
+// Registered returns the other members in each introducer's last roster, silent or not, unless they are known to be gone.
+func (g *Group) Registered() (contacts []link.Contact) {
+	for _, v := range g.rendezvous.visits {
+		contacts = append(contacts, v.named...)
+	}
+	return slices.DeleteFunc(contacts, func(c link.Contact) bool {
+		return c.ID == g.id || slices.Contains(g.lost.left, c.ID) || g.superseded(c)
+	})
 }

@@ -19,11 +19,12 @@ type leaver struct {
 	peers []*mesh.Peer
 }
 
-func (l leaver) Peers() []*mesh.Peer { return l.peers }
-func (leaver) Lost() []link.Contact  { return nil }
-func (leaver) Save(folder.Roll)      {}
-func (leaver) Sending() bool         { return false }
-func (leaver) Mending() bool         { return false }
+func (l leaver) Peers() []*mesh.Peer      { return l.peers }
+func (leaver) Lost() []link.Contact       { return nil }
+func (leaver) Registered() []link.Contact { return nil }
+func (leaver) Save(folder.Roll)           {}
+func (leaver) Sending() bool              { return false }
+func (leaver) Mending() bool              { return false }
 
 // slowUplink takes 60 ms for each frame.
 type slowUplink struct {

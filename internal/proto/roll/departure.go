@@ -15,7 +15,7 @@ import (
 )
 
 // A leaver deletes its copy only once a member that is staying has shown that it holds all of it and the roll, or each member
-// on the roll has left or has all of it that it wants. One such heir is enough, since it has the same duty, unless its retention
+// that it knows of has left or has all of it that it wants. One such heir is enough, since it has the same duty, unless its retention
 // would delete what the leaver's keeps, or it is a keeper that some member has not heard of. No timer ends the wait.
 
 const (
@@ -163,13 +163,26 @@ func (k *Keeper) Released() bool {
 	// The roll may be all that joins the others, and they must hear that this member has left.
 	case !k.member.Mending() && k.holdsNothing() && (k.entrusted == k.edition || len(k.Staying()) == 0):
 		return true
-	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }):
+	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }) || len(k.unmet()) > 0:
 		return false
 	}
 	// Confirmed history with nobody on the roll means that the roll was lost, or is a crowd.
 	return len(k.Members) > 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
 		return !hasLeft(e) && (k.member.Mending() || !slices.Contains(k.served, e.ID))
 	})
+}
+
+// unmet returns the absent members that are on no roll, as when only an introducer names them.
+func (k *Keeper) unmet() (unmet []link.Contact) {
+	if k.Crowd {
+		return nil
+	}
+	for _, c := range append(k.member.Lost(), k.member.Registered()...) {
+		if !k.AccountsFor(c.ID) && !slices.ContainsFunc(unmet, func(other link.Contact) bool { return other.ID == c.ID }) {
+			unmet = append(unmet, c)
+		}
+	}
+	return unmet
 }
 
 // Unserved counts the members that a leaver may keep its copy for, and those of them that are replaced. No member can tell
@@ -186,7 +199,7 @@ func (k *Keeper) Unserved() (members, replaced int) {
 			}
 		}
 	}
-	return members, replaced
+	return members + len(k.unmet()), replaced
 }
 
 func (k *Keeper) holdsNothing() bool {
@@ -227,6 +240,11 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 		k.seekGap = min(2*k.seekGap, rarestSeek)
 		k.seekAt = now.Add(k.seekGap)
 		k.recall()
+		if len(k.Staying()) == 0 { // the mesh stores them, and an introducer forgets them within the hour
+			for _, c := range k.unmet() {
+				k.member.Expect(c)
+			}
+		}
 		k.member.Seek()
 		k.askDeclinersAgain()
 	}
