@@ -117,3 +117,11 @@ func (h *History) Bygone(id wire.ID) bool {
 		return q.reports.At(p).stance == frame.Unsure && h.neighbours.At(p).floor <= id.Height
 	})
 }
+
+// Towards returns the neighbour on the way to a holder of id, if another member has searched for that for a while. Otherwise it returns nil.
+func (h *History) Towards(now mono.Time, id wire.ID) *mesh.Peer {
+	if q := h.searcher.byID[id]; q != nil && !q.own && now.Sub(q.since) >= ferryAfter {
+		return q.via
+	}
+	return nil
+}
