@@ -104,6 +104,9 @@ func (k *Keys) findRegained(tag wire.Tag, fork folder.Fork, payload []byte) (sto
 	} else if !found {
 		return sent, false, err
 	}
+	if kept, found, err := k.findKept(store.KeyForms{Tag: tag}, payload); found || err != nil && !errors.Is(err, store.ErrKeyReused) {
+		return kept, found, err // its place in this log says nothing
+	}
 	entry, err := k.Store.Entry(sent.ID)
 	if errors.Is(err, store.ErrNotInLog) { // it is trimmed
 		return sent, true, nil
@@ -114,16 +117,24 @@ func (k *Keys) findRegained(tag wire.Tag, fork folder.Fork, payload []byte) (sto
 // findKey looks in the store, and then among the keys from before the channel was left.
 func (k *Keys) findKey(forms store.KeyForms, payload []byte) (sent store.Keyed, found bool, err error) {
 	sent, found, reused := k.Store.FindKey(forms, payload)
-	if found || !k.Settings.KeptKeys || reused != nil && !errors.Is(reused, store.ErrKeyReused) {
+	if found || reused != nil && !errors.Is(reused, store.ErrKeyReused) {
 		return sent, found, reused
+	}
+	if sent, found, err = k.findKept(forms, payload); found || err != nil && !errors.Is(err, store.ErrKeyReused) {
+		return sent, found, err
+	}
+	return sent, false, cmp.Or(reused, err)
+}
+
+// findKept looks only among the latter.
+func (k *Keys) findKept(forms store.KeyForms, payload []byte) (sent store.Keyed, found bool, err error) {
+	if !k.Settings.KeptKeys {
+		return sent, false, nil
 	}
 	if k.kept == nil {
 		if k.kept, err = folder.LoadKeptKeys(k.FS, k.Channel); err != nil {
 			return sent, false, fmt.Errorf("this key may be from before the channel was left: %w", err)
 		}
 	}
-	if sent, found, err = k.kept.FindKey(forms, payload); found {
-		return sent, true, nil
-	}
-	return sent, false, cmp.Or(reused, err)
+	return k.kept.FindKey(forms, payload)
 }
