@@ -41,3 +41,11 @@ type Held struct {
 	Last  wire.ID       `json:"last"`
 	For   time.Duration `json:"for"`
 }
+
+// Reading is the time that an app has had to read its log, in runs that were each too short for retention to begin.
+type Reading struct {
+	// The entries up to Done have had their time, and those up to Next have had For.
+	Done uint64        `json:"done,omitempty"`
+	Next uint64        `json:"next,omitempty"`
+	For  time.Duration `json:"for,omitempty"`
+}

@@ -94,6 +94,12 @@ func (s *Store) NeedsProof() bool {
 	return max(s.retention.unproven, s.retention.citedBy) > s.retention.limits.Proven
 }
 
+// AwaitsReader reports whether a limit would take more of the oldest segment than Limits.UpTo allows.
+func (s *Store) AwaitsReader() bool {
+	g := s.segments[0]
+	return s.sealed > 0 && s.unread.err == nil && g.End.Last.Index > s.retention.limits.UpTo && max(s.overSize(g, s.sealedBytes()), s.overAge(g)) > 0
+}
+
 // noteTrimDue asks for a commit if there is something to trim. A failing disk is left to the probe's commits.
 func (s *Store) noteTrimDue() {
 	if s.fault == nil && s.commit.trim == nil && (s.outboxHoldsTrimmed() || s.planTrim() != nil) {

@@ -46,6 +46,9 @@ func (c *Channel) trim() {
 	c.node.shareBudget(now)
 	t.EndSparing(now, c.settings.RetainAge)
 	hold := t.Hold(now, end, c.oldestUnconfirmed())
+	if c.limited() && c.node.keeper == nil {
+		hold.UpTo = max(hold.UpTo, c.addUpReading(end))
+	}
 	// Trimmed, such a record would pass for history that others have had.
 	if c.mender.UnconfirmedIsDamaged() || c.isRecovering() && len(c.store.Damaged()) > 0 {
 		hold.UpTo = 0
@@ -65,6 +68,18 @@ func (c *Channel) trim() {
 	if wait, more := t.Wait(end, c.settings.RetainAge); more && c.limited() {
 		c.planUpkeep(wait)
 	}
+}
+
+// addUpReading returns the last entry that the app has had time to read in earlier, short runs.
+func (c *Channel) addUpReading(end uint64) uint64 {
+	sum, again := c.trimming.AddUp(c.now(), c.settings.Reading, end, c.store.AwaitsReader)
+	if sum != c.settings.Reading {
+		c.amend(func(s *Settings) { s.Reading = sum })
+	}
+	if again > 0 {
+		c.planUpkeep(again)
+	}
+	return sum.Done
 }
 
 // proveLog finds out and stores how far other members have the log, since this one may not trim its own bundles before.
