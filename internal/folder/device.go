@@ -92,7 +92,11 @@ func (s *Settings) follow(l line) bool {
 	return true
 }
 
-// noteFork takes the log as the new device first finds it.
+// noteFork takes the log as the new device first finds it. If the channel was left, the log that it had then counts too.
 func (s *Settings) noteFork(log *store.Store) {
-	s.Forks, s.Unopened = slices.Concat([]Fork{{log.End().Index, log.Top()}}, s.Forks[:min(len(s.Forks), maxEarlierScopes-1)]), false
+	top := max(log.Top(), max(s.GoneUnder, 1)-1)
+	for _, id := range s.Follows {
+		top = max(top, id.Height)
+	}
+	s.Forks, s.Unopened = slices.Concat([]Fork{{log.End().Index, top}}, s.Forks[:min(len(s.Forks), maxEarlierScopes-1)]), false
 }
