@@ -26,7 +26,12 @@ func (k *Keeper) Informed(id wire.ChannelID) bool { return k.seats.Informed(k.no
 func (k *Keeper) ListHolds(id wire.ChannelID) bool { return k.seats.ListHolds(k.node.Now(), id) }
 
 // Stored implements engine.Keeper.
-func (k *Keeper) Stored(id wire.ChannelID) { k.seats.Changed(k.node.Now(), id) }
+func (k *Keeper) Stored(id wire.ChannelID) {
+	if c := k.channels[id]; c != nil && c.Channel != nil {
+		k.quotas.resize(&c.tenant, c.DiskBytes())
+	}
+	k.seats.Changed(k.node.Now(), id)
+}
 
 // Thawed implements engine.Keeper.
 func (k *Keeper) Thawed(now mono.Time, unseen time.Duration) {
