@@ -45,7 +45,7 @@ func (d dice) exodus(s *scenario.Scenario, chaos *Chaos) {
 // planGoodbye has the app put its node to sleep just before the phone goes offline.
 func (c *chaos) planGoodbye(hit plan.Hit) {
 	m := c.m
-	if !c.Goodbyes || hit.Kind != scenario.Offline {
+	if !c.Goodbyes || m.sleeper != nil || hit.Kind != scenario.Offline {
 		return
 	}
 	m.at(max(m.world.now, hit.At.Add(-goodbyeLead)), func(mono.Time) {
