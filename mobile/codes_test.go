@@ -18,7 +18,7 @@ func TestCodesOfALeftChannelsInviteAndABadProxy(t *testing.T) {
 	}
 }
 
-func TestEmptyPositionIsTheStartAfterTrimming(t *testing.T) {
+func TestEmptyPositionReportsWhatWasTrimmedUnread(t *testing.T) {
 	ann, node := nodetest.WithHistory(t, 2000, 1000), start(t)
 	c := nodetest.Must(node.Join(ann.Invite().String(), false))
 	nodetest.Check(c.Sync(60_000))
@@ -27,13 +27,7 @@ func TestEmptyPositionIsTheStartAfterTrimming(t *testing.T) {
 		ann.Say(string(make([]byte, 1000)))
 		return c.channel.Start().Index > 0
 	})
-	var page *Page
-	var err error
-	for was := ""; was != c.Start(); { // until no further trim overtakes the read
-		was = c.Start()
-		page, err = c.After("", 1)
-	}
-	if err != nil || page.Len() != 1 {
-		t.Fatalf("got %v", err)
+	if _, err := c.After("", 1); err == nil || ErrorCode(err.Error()) != "trimmed" {
+		t.Fatalf("got %v, want trimmed", err)
 	}
 }

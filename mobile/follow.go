@@ -1,7 +1,6 @@
 package mobile
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -97,12 +96,12 @@ func (s *Subscription) deliver(batches iter.Seq2[[]skein.Message, error], onMess
 	}
 }
 
-// Follow passes the listener all that follows a position, and then all that arrives. An empty position is the start.
+// Follow passes the listener all that follows a position, and then all that arrives. An empty position is as for [Channel.After].
 func (c *Channel) Follow(position string, listener Listener) (*Subscription, error) {
 	if listener == nil {
 		return nil, null("listener")
 	}
-	after, err := view.ParsePosition(cmp.Or(position, c.Start()))
+	after, err := view.ParsePosition(position)
 	if err != nil {
 		return nil, coded(err)
 	}
