@@ -10,8 +10,8 @@ import (
 	"kestrel.example/skein/internal/net/link"
 )
 
-// routeLife is longer than a link or a probed server stays silent.
-const routeLife = 40 * time.Second
+// routeLife is longer than a probed server stays silent. A quiet link may stay so for longer, so for afterLife more it gets both ways.
+const routeLife, afterLife = 40 * time.Second, time.Hour
 
 // route is how packets travel to one address while the node has a tunnel.
 type route uint8
@@ -32,6 +32,8 @@ type routes struct {
 type knownRoute struct {
 	route
 	until mono.Time
+	// member is false for a server, which must see the node at one address.
+	member bool
 }
 
 // newRoutes takes who has answered short and long probes over UDP.
@@ -43,44 +45,49 @@ func newRoutes(now mono.Time, short, wide answers) routes {
 		}
 	}
 	for addr := range wide {
-		r.note(now, addr, byUDP)
+		r.note(now, addr, byUDP, false)
 	}
 	return r
 }
 
 // note lets a route replace a lesser one at once, and a greater one when that has lapsed.
-func (r *routes) note(now mono.Time, addr netip.AddrPort, way route) {
+func (r *routes) note(now mono.Time, addr netip.AddrPort, way route, member bool) {
+	if len(r.known) >= maxAddrs {
+		r.forget(now.Add(afterLife))
+	}
 	old, known := r.known[addr]
 	if known && now < old.until && way < old.route || !known && len(r.known) >= maxAddrs {
 		return
 	}
-	r.known[addr] = knownRoute{way, now.Add(routeLife)}
+	r.known[addr] = knownRoute{way, now.Add(routeLife), member || old.member}
 }
 
 func (r *routes) forget(now mono.Time) {
-	maps.DeleteFunc(r.known, func(_ netip.AddrPort, k knownRoute) bool { return k.until <= now })
+	maps.DeleteFunc(r.known, func(_ netip.AddrPort, k knownRoute) bool { return k.until.Add(afterLife) <= now })
 }
 
 func (r *routes) isNarrow(addr netip.AddrPort) bool {
 	return r.narrow != hosts.Nowhere && hosts.ScopeOf(addr.Addr()) >= r.narrow
 }
 
-// heard takes a packet that has come over UDP. A hello does not show that packets pass the other way.
+// heard takes a packet that has come over UDP. Neither a hello nor a relayed packet shows that packets pass the other way.
 func (r *routes) heard(now mono.Time, from netip.AddrPort, packet []byte) {
 	switch {
-	case r.isNarrow(from):
+	case r.isNarrow(from) || link.Kind(packet[0]) == link.KindRelayed:
 	case link.Kind(packet[0]) == link.KindHello:
-		r.note(now, from, bothWays)
+		r.note(now, from, bothWays, true)
 	default:
-		r.note(now, from, byUDP)
+		r.note(now, from, byUDP, true)
 	}
 }
 
-func (r *routes) to(now mono.Time, addr netip.AddrPort) route {
-	if k, known := r.known[addr]; known && now < k.until {
+// to returns a packet's route. A hello tries both, since a neighbour behind the same firewall may have a public address.
+func (r *routes) to(now mono.Time, addr netip.AddrPort, packet []byte) route {
+	k, known := r.known[addr]
+	switch {
+	case known && now < k.until:
 		return k.route
-	}
-	if hosts.ScopeOf(addr.Addr()) < hosts.Global && !r.isNarrow(addr) {
+	case !r.isNarrow(addr) && (k.member || hosts.ScopeOf(addr.Addr()) < hosts.Global || link.Kind(packet[0]) == link.KindHello):
 		return bothWays
 	}
 	return byTunnel

@@ -64,7 +64,7 @@ func (w *Way) receive(s *stream, from netip.AddrPort, packet []byte) {
 	inUse := w.current == s
 	if inUse {
 		w.silence.heard(packet)
-		w.routes.note(w.silence.sentAt, from, byTunnel)
+		w.routes.note(w.silence.sentAt, from, byTunnel, false)
 	}
 	if fromServer(packet) || fleet.IsInquiry(packet) {
 		s.answers.add(from)

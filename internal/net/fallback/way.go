@@ -145,7 +145,7 @@ func (w *Way) Send(now mono.Time, to netip.AddrPort, packet []byte) (taken, sent
 	if w.current == nil {
 		return false, false
 	}
-	way := w.routes.to(now, to)
+	way := w.routes.to(now, to, packet)
 	return way == byTunnel, way != byUDP && w.current.conn.Send(to, packet)
 }
 
@@ -168,7 +168,7 @@ func (w *Way) Heard(from netip.AddrPort, packet []byte) {
 			w.open.raise()
 		}
 	case wide:
-		if w.routes.note(now, from, byUDP); !w.needs.gainBy(w.current.answers, w.wide) {
+		if w.routes.note(now, from, byUDP, false); !w.needs.gainBy(w.current.answers, w.wide) {
 			w.open.raise()
 		}
 	case !fromServer(packet):
