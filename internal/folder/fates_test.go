@@ -33,7 +33,7 @@ var fates = map[string]string{
 	// These describe the log, or what goes on while it is a member.
 	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Packed": "L",
 	"Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
-	"JoinedAt": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
+	"JoinedAt": "L", "JoinedUptime": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
 	"Ousted": "L", "Pushed": "L", "Reading": "L", "Returns": "L",
 	"Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
 	// These are one device's pushes.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sort"
 	"time"
 
 	"kestrel.example/skein/internal/store/age"
@@ -42,4 +43,22 @@ func (s *Store) dates(g *segment) []int64 {
 		stored, _ := s.arrival(g, record)
 		return logfile.TimeOf(stored)
 	})
+}
+
+// Since returns at least how long ago an entry arrived, however the wall clock has been set since.
+func (s *Store) Since(e Entry) time.Duration {
+	g := s.segments[sort.Search(len(s.segments)-1, func(i int) bool { return s.segments[i].End.Last.Index >= e.Position.Index })]
+	last, err := s.arrival(g, g.Records-1)
+	if err != nil {
+		return 0
+	}
+	return s.clock.Since(e.Arrived, logfile.TimeOf(last), g.Newest)
+}
+
+// Uptime reads a clock that nobody sets.
+func (s *Store) Uptime() time.Duration { return s.clock.Uptime() }
+
+// SincePast returns at least how long ago all that is trimmed had arrived, and all that is skipped was skipped.
+func (s *Store) SincePast() (trimmed, skipped time.Duration) {
+	return s.Uptime() - s.retention.trimmedUntil, s.Uptime() - s.retention.skippedAt
 }

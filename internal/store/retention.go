@@ -41,6 +41,8 @@ type Limits struct {
 // retention is a store's limits, and what it has learnt in applying them.
 type retention struct {
 	limits Limits
+	// trimmedUntil is the uptime by which all trimmed entries had arrived, and skippedAt that of the last skip. Open sets both to its own.
+	trimmedUntil, skippedAt time.Duration
 	// unproven is the last index of the oldest segment that was found to hold something that must stay until it is proven.
 	unproven uint64
 	// packed holds this node's unproven bundles, and citedBy is the last index of one whose cites have held up a trim.

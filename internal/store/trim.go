@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
@@ -205,6 +206,7 @@ func (s *Store) finishTrim(job *trimJob) {
 // drop puts the job's record of trimmed history into effect, and removes its segments from the log.
 func (s *Store) drop(job *trimJob) error {
 	s.closeReadCache()
+	s.retention.trimmedUntil = s.Uptime() - max(0, s.clock.Since(time.Time{}, time.Time{}, job.targets[job.done-1].segment.Newest))
 	s.scrubDue, s.maintenanceDue = true, true
 	for _, l := range s.past.Ledgers {
 		if !job.past.HasLedger(l.Number) {

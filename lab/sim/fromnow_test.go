@@ -280,6 +280,8 @@ func TestFromNowMeansFromTheJoinAndNotTheFirstContact(t *testing.T) {
 			s.wait(2500 * time.Millisecond)
 			alice.pause(false)
 		},
+		"a member whose clock is set forward": func(_ *story, alice *person) { alice.skew += time.Minute },
+		"the joiner's clock is set back":      func(s *story, _ *person) { s.people[2].skew -= 10 * time.Second },
 		"a later newcomer": func(s *story, alice *person) {
 			s.joinFromNow()
 			s.reaches = func(from, to int) bool { return from+to != 2 || from == to } // Bob never meets Alice
@@ -349,4 +351,54 @@ func TestAStartFromNowBorrowsNoLaterGap(t *testing.T) {
 	s.within(2*time.Minute, "his log has begun", func() bool { return bob.channel.Settings().Start != nil })
 	dee.restart()
 	bob.hears(2*time.Minute, later...)
+}
+
+func TestASourceVouchesOnlyForAPastThatItCanDate(t *testing.T) {
+	t.Parallel()
+	trim := func(s *story, alice *person) *person {
+		s.within(time.Minute, "they are confirmed", func() bool { return alice.status().Outbox == 0 })
+		s.people[1].kill()
+		alice.retain(0, 2*time.Second)
+		s.within(time.Minute, "the trim", func() bool { return alice.channel.First() == alice.channel.End() })
+		alice.retain(0, time.Hour)
+		alice.say("past the trim")
+		return alice
+	}
+	for name, source := range map[string]func(s *story, alice *person) *person{
+		"one that trimmed by an earlier limit": trim,
+		"one that joined from now a moment later": func(s *story, alice *person) *person {
+			s.people[1].kill()
+			dan := s.newcomer()
+			dan.invite.FromNow = true
+			dan.invite.Members = []netip.AddrPort{alice.socketAddr(), s.people[2].socketAddr()}
+			dan.restart()
+			s.within(time.Minute, "his start", func() bool { return dan.status().Floor > 1 })
+			return dan
+		},
+		"a later newcomer that has passed a gap": func(s *story, alice *person) *person {
+			last, dan := trim(s, alice).say("welcome"), s.newcomer()
+			dan.invite.Members = []netip.AddrPort{alice.socketAddr(), s.people[2].socketAddr()}
+			dan.restart()
+			dan.hears(2*time.Minute, last)
+			return dan
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, setting{noIntroducer: true})
+			alice, cy := s.pair()
+			cy.hears(time.Minute, alice.say("old news"))
+			s.wait(5 * time.Second)
+			bob := s.newcomer()
+			bob.invite.FromNow = true
+			bob.invite.Members = []netip.AddrPort{alice.socketAddr()}
+			s.cut(bob)
+			bob.restart()
+			s.wait(50 * time.Millisecond)
+			later := []wire.ID{alice.say("after the join"), alice.say("after the join")}
+			s.cut(bob, source(s, alice))
+			s.within(2*time.Minute, "his log has begun", func() bool { return bob.channel.Settings().Start != nil })
+			s.expect(bob.channel.Settings().Start.Height <= later[0].Height, "his start covers nothing that was written after his join")
+		})
+	}
 }

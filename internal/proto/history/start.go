@@ -26,8 +26,8 @@ const (
 	startRetry = time.Second
 	// busyMeeting is how long a member that is itself behind leaves a newcomer to find a better source.
 	busyMeeting = 6 * time.Second
-	// PromptMeeting is how soon after the join a meeting stands in for it, with a neighbour that cannot look back.
-	PromptMeeting = 2 * time.Second
+	// promptMeeting is how soon after the join a meeting stands in for it, with a neighbour that cannot look back.
+	promptMeeting = 2 * time.Second
 	// RecentIDs is how many of the last IDs travel with a cut: about two seconds of the busiest channel.
 	RecentIDs = 512
 	// MaxSideHeads is how many heads of the skipped history travel with it. They must leave room in an answer's page.
@@ -37,7 +37,8 @@ const (
 type start struct {
 	// startAt is when the start is next looked for, and chosenAt when one was last chosen, or zero.
 	startAt, chosenAt mono.Time
-	failures          int
+	// failures counts the downloads that failed, and blanks those whose source vouched for nothing.
+	failures, blanks int
 	// ceiling is the greatest height that the start may cover.
 	ceiling uint64
 }
@@ -70,14 +71,14 @@ func (h *History) ChooseStart(now mono.Time) {
 // fetchStart asks a neighbour for its cut. If none can say what it had at the join, the member skips nothing.
 func (h *History) fetchStart(now mono.Time, peers []*mesh.Peer) {
 	undated := func(p *mesh.Peer) bool { return !p.Dialect().Has(link.DatedCuts) }
-	if h.member.SinceJoining() > PromptMeeting {
+	if h.member.SinceJoining() > promptMeeting {
 		peers = slices.DeleteFunc(slices.Clone(peers), undated)
 	}
-	if len(peers) == 0 {
+	if h.blanks >= min(len(peers), startVoters) {
 		h.startFrom(now, &Past{})
 		return
 	}
-	source := peers[h.failures%len(peers)]
+	source := peers[(h.failures+h.blanks)%len(peers)]
 	if h.download = NewDownload(now, h.out, source, frame.CutAtMeeting); !undated(source) {
 		sinceMeeting := now.Sub(cmp.Or(h.neighbours.At(source).heardAt, now))
 		h.download.asOf = frame.EditionAsOf(max(0, h.member.SinceJoining()-sinceMeeting))
@@ -95,12 +96,19 @@ func (h *History) floors() (tops []uint64) {
 	return tops
 }
 
-// startFrom takes the end of the download. Past is nil if it failed.
-func (h *History) startFrom(now mono.Time, past *Past) {
-	if past == nil {
+// fetchedStart takes the end of the download. Past is nil if it failed.
+func (h *History) fetchedStart(now mono.Time, past *Past) {
+	switch {
+	case past == nil:
 		h.failures, h.startAt, h.StartFailed = h.failures+1, now, true
-		return
+	case len(past.Recent) == 0 && past.Cut.Top() == 0:
+		h.blanks, h.startAt = h.blanks+1, now
+	default:
+		h.startFrom(now, past)
 	}
+}
+
+func (h *History) startFrom(now mono.Time, past *Past) {
 	recent := slices.DeleteFunc(past.Recent, func(id wire.ID) bool { return id.Height > h.ceiling })
 	w := store.Waiver{Cut: past.Cut.Capped(h.ceiling), Before: recent[max(0, len(recent)-2*RecentIDs):]}
 	top := w.Cut.Top()

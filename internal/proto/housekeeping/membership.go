@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/store/age"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -41,7 +42,8 @@ func (f *Folder) Join(settings folder.Settings, done func(folder.Files, error)) 
 
 func (f *Folder) dateJoin(settings *folder.Settings) {
 	if settings.FromNow {
-		settings.JoinedAt = f.config.Store.Wall().UnixMilli()
+		clock := age.Clock{Wall: f.config.Store.Wall, Steady: f.config.Store.Steady}
+		settings.JoinedAt, settings.JoinedUptime = clock.NowMilli(), clock.Uptime()
 	}
 }
 

@@ -250,3 +250,26 @@ func Dates(g *logfile.Summary, arrival func(record int) time.Time) []int64 {
 	}
 	return dates
 }
+
+// Uptime reads the steady clock, or without one the wall clock.
+func (c *Clock) Uptime() time.Duration {
+	if c.Steady == nil {
+		return time.Duration(c.NowMilli()) * time.Millisecond
+	}
+	return c.Steady()
+}
+
+// Since returns at least how long ago a record arrived, given the arrival of its segment's last record and that segment's date.
+func (c *Clock) Since(arrived, last time.Time, date int64) time.Duration {
+	now := time.UnixMilli(c.NowMilli())
+	switch {
+	case !c.base.IsZero(): // the clock may have been set since the last look
+		now = c.base.Add(c.Steady())
+	case c.boot != "" && c.boot == c.Boot:
+		now = time.Unix(c.bootBase, 0).Add(c.Steady())
+	}
+	if date != last.Unix() { // it has moved by whole seconds
+		arrived = time.Unix(date+2, 0).Add(arrived.Sub(last))
+	}
+	return now.Sub(arrived)
+}
