@@ -253,3 +253,18 @@ func TestAKeeperThatIsCutOffDoesNotPushToTheOldEndpoint(t *testing.T) {
 		t.Error("a reminder went out after the subscription had ended")
 	}
 }
+
+func TestSubscriptionsCountAgainstTheQuota(t *testing.T) {
+	w := newPushWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 80_000 })
+	for i := 0; ; i++ {
+		m := w.attached(1)
+		err := m.subscribe(strings.Repeat("x", 1024))
+		if m.phone.Node = nil; errors.Is(err, fleet.Full) {
+			break
+		} else if err != nil || i == 80 {
+			t.Fatalf("subscriber %d gets %v", i, err)
+		}
+	}
+	must(0, errors.Join(w.bob.subscribe("renewed"), w.bob.subscribe("")))
+}
