@@ -43,7 +43,7 @@ class Check:
             where, m = f"{self.where(p, s['t0'], p['t'])} {s['id']}", p.get("message")
             if m and (base64.b64decode(m["payload"]).decode(), m["author"], m["post"]) != (s["text"], self.key[s["app"]], s["post"]) or not m and len(s["text"]) <= 3500:
                 yield "PUSH ALTERED", where
-            if s["app"] == p["app"]:
+            if self.key[s["app"]] == self.key[p["app"]]:
                 yield "PUSH TO ITS AUTHOR", where
             if p["endpoint"] not in self.endpoints(p, s["t0"], p["t"]):
                 yield "PUSH TO AN ENDED SUBSCRIPTION", where
@@ -60,7 +60,7 @@ class Check:
             pushes, syncs, visits = self.own("pushes", final), self.own("syncs", final), self.own("kept", final) + [dict(t=s["t1"]) for s in self.own("subscriptions", final)]
             for k in self.kept[final["channel"]]:
                 s, has = self.sent[k["id"]], lambda row: any(m["id"] == k["id"] for m in row["log"])
-                if s["app"] != final["app"] and not self.acts[s["post"]] and None not in self.endpoints(final, s["t0"], k["t"] + PATIENCE):
+                if self.key[s["app"]] != self.key[final["app"]] and not self.acts[s["post"]] and None not in self.endpoints(final, s["t0"], k["t"] + PATIENCE):
                     times = [p["t"] for p in pushes if p["t"] > s["t0"] and kept_at.get(p["id"], INF) > s["t0"] and not self.precedes(p["id"], s)]
                     times += [x["t1"] for x in syncs if has(x)] + [v["t"] for v in visits + [dict(t=x["t1"] + 1) for x in syncs] if v["t"] > s["t0"] and has(final)]
                     yield final, k, min(times, default=INF) - k["t"]
@@ -100,7 +100,8 @@ class Check:
             log = final["log"]
             for i, m in enumerate(log):
                 s, where = self.sent[m["id"]], f"{final['app']} {m['id']}"
-                if m["erased"] and not self.acts[m["post"]] or not m["erased"] and m["crc"] != zlib.crc32(s["text"].encode()):
+                hidden = m["erased"] or m["void"] and any(a.get("kind") == "purge" for a in self.acts[m["post"]])  # a purge bans first
+                if hidden and not self.acts[m["post"]] or not hidden and m["crc"] != zlib.crc32(s["text"].encode()):
                     yield "ALTERED", where
                 if any(x["id"] == m["id"] or self.precedes(x["id"], s) for x in log[i + 1:]):
                     yield "TWICE OR OUT OF ORDER", where

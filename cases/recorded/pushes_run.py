@@ -4,10 +4,45 @@
 usage: pushes_run.py SKEIN SEED MODE     It needs `ntfy`. KEEP and the fleet's part of MODE are as for apps_run.py, so give at least keepers=N.
 
   owned     the first phone redacts and bans       gateway   ntfy restarts       churn   phones change and end subscriptions
+  twins     two pairs of phones share a key        clocks    wall clocks step    pauses  phones pause and resume channels
+  flaky     endpoints fail in turn, and one always purges    with owned: a flood follows a message, and is purged
   channels=N phones=N lazy=N (further phones, which only show notifications) rate=N secs=N loss=PERCENT trip=MS"""
 from apps_run import *
+import http.server
+from clock import shift_clock
 from ntfy import Endpoint, Gateway
 import pushes_check
+
+class Front:
+    """Stands before ntfy, and fails the posts to some topics: with a status, or with 0 by never answering."""
+    url = Gateway.url + ":8080"
+
+    def __init__(self, run: Run):
+        self.run, self.rng = run, random.Random(sys.argv[2] + " front")
+        self.failing = failing = dict[str, int]()
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body, status = self.rfile.read(int(self.headers["Content-Length"])), failing.get(self.path[1:].partition("?")[0])
+                with contextlib.suppress(*DOWN), contextlib.closing(http.client.HTTPConnection(Gateway.ip, timeout=10)) as ntfy:
+                    if status == 0:
+                        return sleep(6)
+                    if status is None:
+                        ntfy.request("POST", self.path, body, dict(self.headers))
+                        status = ntfy.getresponse().status
+                    self.send_response(status), status == 429 and self.send_header("Retry-After", "10"), self.end_headers()
+            def log_message(self, *_: object) -> None:
+                pass
+        socket.getfqdn, http.server.ThreadingHTTPServer.request_queue_size = lambda name="": name, 1024
+        run.net.spawn(http.server.ThreadingHTTPServer((Gateway.ip, 8080), Handler).serve_forever)
+
+    def live(self) -> None:
+        while self.run.pause(self.rng.uniform(15, 25)):
+            t0, ends = now(), [end for p in self.rng.sample(self.run.apps, 3) for end in p.endpoints]
+            self.failing.update(spell := {end.topic: self.rng.choice([0, 401, 429, 500, 503]) for end in ends})
+            sleep(self.rng.choice([2, 6, 12]))
+            for topic in spell:
+                del self.failing[topic]
+            self.run.record["faults"].append(dict(app="front", kind="flaky", t0=t0, t1=now()))
 
 class Phone(App):
     """Does one job at a time, and then sleeps. Half the phones' processes are then killed."""
@@ -15,6 +50,8 @@ class Phone(App):
         super().__init__(run, f"p{i}", run.home(i % 4 == 3), {}, 0)
         self.lazy, self.cold, self.jobs, self.due, self.positions, self.busy = lazy, i % 4 in (1, 2), queue.Queue(), set(), {}, False
         self.endpoints = [Endpoint(run.gateway, lambda text, n=n: self.pushed(n, text)) for n in range(2)]
+        self.chosen: dict[str, int | None] = {}
+        self.paused: set[str] = set()
 
     def pushed(self, endpoint: int, text: bytes) -> None:
         t, (status, reply) = now(), self.run.opener.call("POST", "/v1/push", text)
@@ -23,10 +60,35 @@ class Phone(App):
             self.due.add(reply["channel"]), self.jobs.put((self.fetch, reply["channel"]))
 
     def subscribe(self, endpoint: int | None) -> None:
-        row = self.note("subscriptions", channel=self.channel, endpoint=endpoint, t0=now())
+        self.chosen[self.channel] = endpoint
+        row = self.note_subscription()
         while (answer := self.call("PUT", "/subscription?wait=10", {"endpoint": ""} if endpoint is None else self.endpoints[endpoint].subscription))[0] == 504:
             sleep(0.5)
         row.update(t1=now(), status=answer[0], reply=answer[1])
+
+    def note_subscription(self) -> dict:
+        return self.note("subscriptions", channel=self.channel, endpoint=None if self.channel in self.paused else self.chosen[self.channel], t0=now())
+
+    def toggle(self) -> None:
+        """Pauses or resumes, and waits until two keepers know that, and a third would have stopped pushing without them."""
+        self.paused ^= {self.channel}
+        row = self.note_subscription()
+        self.ok("POST", "/pause" if self.channel in self.paused else "/resume"), self.ok("POST", "/wake")
+        told = until(lambda: not self.status()["owed"], 120)
+        row.update(t1=now() + 4, status=204 if told else 504, reply="still owed")
+
+    def flood(self, channel: str, moderator: "Phone") -> None:
+        self.channel = channel
+        self.ok("POST", "/wake"), self.say(50), self.ok("POST", "/v1/node/sleep"), moderator.jobs.put((moderator.purge, channel, self))
+
+    def purge(self, spammer: "Phone") -> None:
+        seen, t0 = {m["post"] for m in self.catch_up()["log"]}, now()
+        while (answer := self.call("PUT", f"/members/{spammer.key}", {"role": "none", "redact": True}, timeout=60))[0] != 204 and now() < t0 + 120:
+            sleep(0.5)
+        posts = [s["post"] for s in self.run.record["sends"] if (s["app"], s["channel"]) == (spammer.name, self.channel)]
+        out = now() if self.catch_up()["by"] == "keepers" else float("inf")
+        for target in [spammer.name, *posts]:
+            self.note("acts", channel=self.channel, kind="purge", target=target, t0=t0, status=answer[0], reply=answer[1], out=out if target in seen else float("inf"))
 
     def catch_up(self) -> dict:
         t0, (status, reply) = now(), self.call("POST", "/sync?wait=10")
@@ -59,7 +121,7 @@ class Phone(App):
         """Redacts the newest post or bans a lazy phone, and syncs before it sleeps."""
         if not (log := self.catch_up()["log"]):
             return
-        victim = self.rng.choice([p for p in self.run.apps if p.lazy])
+        victim = self.rng.choice([p for p in self.run.apps if p.lazy and "--key-file" not in p.flags])
         kind, target, request = ("ban", victim.name, ("PUT", f"/members/{victim.key}", {"role": "none"})) if self.rng.random() < 0.2 else ("redact", log[-1]["post"], ("POST", "/redactions", {"posts": [log[-1]["post"]]}))
         t0, (status, reply) = now(), self.call(*request)
         row = self.note("acts", channel=self.channel, kind=kind, target=target, t0=t0, status=status, reply=reply, out=float("inf"))
@@ -87,11 +149,23 @@ def case(net: Net) -> tuple[bool, str]:
     sh("mount", "-t", "tmpfs", "-o", "size=6G", "disks", net.folder), internet(net)
     line, run, rng = far(), Run(net), random.Random(sys.argv[2])
     line(0.01, 0)
-    run.gateway, run.keeper_flags = Gateway(net), run.keeper_flags + ["--push-gateway", Gateway.url]
+    run.gateway, fronts = Gateway(net), [Front(run) for _ in range("flaky" in MODE)]
+    run.gateway.url = Front.url if fronts else Gateway.url
+    run.keeper_flags += ["--push-gateway", run.gateway.url]
     fleet, introducer, count = Fleet(run), Host(net, "v4"), int(number("phones", 6))
     run.introduce(introducer, net.binary)
     run.opener = Host(net, "v4", "--asleep").start()
-    phones = run.apps = [Phone(run, i, i >= count).start() for i in range(count + int(number("lazy", 2)))]
+    phones = run.apps = [Phone(run, i, i >= count) for i in range(count + int(number("lazy", 2)))]
+    for pair in [phones[2:4], [phones[1], phones[-1]]] * ("twins" in MODE):
+        sh("openssl", "genpkey", "-algorithm", "ed25519", "-out", key := pair[0].disk + ".pem")
+        for p in pair:
+            p.flags += ("--key-file", key)
+    # It is not judged. Its endpoint always fails, and it writes the floods.
+    pests = [Phone(run, 100, True) for _ in range("flaky" in MODE or "purges" in MODE)]
+    for front in fronts:
+        front.failing[pests[0].endpoints[0].topic] = 500
+    for p in phones + pests:
+        p.start()
     invites = []
     for _ in range(int(number("channels", 30))):
         phones[0].create(name=NAME, introducers=[introducer.at4], **{"owner_key": rng.randbytes(32).hex()} if "owned" in MODE else {})
@@ -102,8 +176,10 @@ def case(net: Net) -> tuple[bool, str]:
             phone.join(invite)
         for phone.channel in channels:
             phone.subscribe(0)
-    for t in [net.spawn(enter, p) for p in phones]:
+    for t in [net.spawn(enter, p) for p in phones + pests]:
         t.join()
+    for p in pests:
+        p.rest()
     for p in phones:
         p.rest(), net.spawn(p.live)
     line(number("trip", 90) / 1000, number("loss", rng.choice([10, 15, 20])) / 100)
@@ -112,7 +188,21 @@ def case(net: Net) -> tuple[bool, str]:
             t0 = now()
             run.gateway.proc.kill(), run.gateway.proc.wait(), sleep(fleet.rng.choice([1, 5, 12])), run.gateway.start()
             run.record["faults"].append(dict(app="gateway", kind="gateway", t0=t0, t1=now()))
+    def step_clocks() -> None:
+        draw = random.Random(sys.argv[2] + " clocks")
+        while run.pause(draw.uniform(2, 12)):
+            machine = draw.choice(fleet.keepers * 2 + [p for p in phones if not p.cold])
+            with machine.busy if isinstance(machine, Keeper) else contextlib.nullcontext():
+                if machine.proc.poll() is None:
+                    shift_clock(machine.proc, draw.choice([0, 0, 300, -300, 7200, -7200])), machine.note("faults", kind="clock", t0=now(), t1=now())
+    def flood() -> None:
+        draw = random.Random(sys.argv[2] + " floods")
+        for channel in draw.sample(channels, len(channels)):
+            if not run.pause(draw.uniform(10, 30)):
+                return
+            (phone := draw.choice(phones[:count])).jobs.put((phone.say, channel, 1)), pests[0].flood(channel, phones[0])
     run.record["began"] = now()
+    run.lives += [net.spawn(life) for life in [f.live for f in fronts] + [step_clocks] * ("clocks" in MODE) + [flood] * ("purges" in MODE)]
     run.lives += [net.spawn(x.live) for x in (fleet, *fleet.keepers)] + [net.spawn(restart_gateway) for _ in range("gateway" in MODE)]
     while now() < run.record["began"] + number("secs", 150):
         sleep(rng.expovariate(number("rate", 1)))
