@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/guest"
+	"kestrel.example/skein/internal/proto/hosted"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/visit"
 )
@@ -17,7 +18,8 @@ import (
 // calling is a node's part in sessions. A node that has nothing to do with keepers has none.
 type calling struct {
 	endpoint   *session.Endpoint
-	keeper     Keeper       // nil but on a keeper
+	keeper     Keeper // nil but on a keeper
+	reception  *hosted.Reception
 	pushSender *push.Sender // nil unless it also has a gateway
 	allowance  visit.Allowance
 	lists      guest.Lists
@@ -38,15 +40,19 @@ func (n *Node) sessions() *session.Endpoint {
 	return n.endpoint
 }
 
+func (n *Node) sendBare(to netip.AddrPort, packet []byte) { n.config.Out.Packet(to, packet, nil) }
+
 // route hands a packet to the sessions or the mesh.
 func (n *Node) route(from netip.AddrPort, packet []byte) {
 	switch {
 	case n.endpoint != nil && session.Owns(packet):
 		n.endpoint.Receive(n.now, from, packet)
-	case fleet.IsInquiry(packet):
-		n.receiveInquiry(wire.Unmap(from), packet)
-	default:
+	case !fleet.IsInquiry(packet):
 		n.mesh.Receive(n.now, from, packet)
+	case n.keeper != nil:
+		n.lists.Answer(wire.Unmap(from), packet, n.keeper.List())
+	case !n.asleep:
+		n.lists.Receive(n.now, wire.Unmap(from), packet)
 	}
 }
 
@@ -75,44 +81,16 @@ func (n *Node) flushSessions() {
 	}
 }
 
-func (n *Node) sendInquiry(to netip.AddrPort, list *fleet.List, keeper wire.Key) {
-	if packet, err := (fleet.Inquiry{List: list.Number, Keeper: keeper}).Seal(list.Fleet, n.config.Rand); err == nil {
-		n.config.Out.Packet(to, packet, nil)
-	}
-}
-
-// receiveInquiry has a keeper name itself to a phone whose list is stale, and that phone fetch the new one.
-func (n *Node) receiveInquiry(from netip.AddrPort, packet []byte) {
-	if n.keeper != nil {
-		list := n.keeper.List()
-		if q, ok := fleet.OpenInquiry(list.Fleet, packet); ok && q.Keeper == (wire.Key{}) && q.List < list.Number {
-			n.sendInquiry(from, list, n.Key())
-		}
-	} else if !n.asleep {
-		n.lists.Receive(n.now, from, packet)
-	}
-}
-
 func (n *Node) keeperIsSilent(server session.Server) {
 	if n.keeper == nil { // a keeper's siblings bring it the list
 		n.lists.Silent(fleet.Keeper(server))
 	}
 }
 
-// phone is a node as its fleets' lists see it.
-type phone Node
-
-func (p *phone) Guests(yield func(*guest.Guest) bool) {
-	for _, c := range p.channels {
+func (n *Node) guests(yield func(*guest.Guest) bool) {
+	for _, c := range n.channels {
 		if !yield(c.guest) {
 			return
 		}
 	}
-}
-
-func (p *phone) Key() wire.Key            { return (*Node)(p).Key() }
-func (p *phone) Sessions() visit.Sessions { return (*Node)(p).sessions() }
-
-func (p *phone) Inquire(to netip.AddrPort, list *fleet.List) {
-	(*Node)(p).sendInquiry(to, list, wire.Key{})
 }

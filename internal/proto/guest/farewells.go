@@ -117,7 +117,7 @@ func (f *Farewells) awaited(channel wire.ChannelID) bool {
 
 // touchGuests has the channels that owe a word look whether they may say it.
 func (f *Farewells) touchGuests() {
-	for g := range f.Lists.Node.Guests {
+	for g := range f.Lists.Guests {
 		if g.owesWord() {
 			g.member.Touch()
 			f.due = g.member.Now()
@@ -126,7 +126,7 @@ func (f *Farewells) touchGuests() {
 }
 
 func (f *Farewells) anyGuest(is func(*Guest) bool) bool {
-	for g := range f.Lists.Node.Guests {
+	for g := range f.Lists.Guests {
 		if is(g) {
 			return true
 		}
@@ -176,8 +176,8 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 		if w.Known {
 			manner = visit.Amending
 		}
-		end := &push.Subscription{Device: f.Lists.Node.Key(), Serial: push.SerialAt(f.Wall()), Target: mark.On(push.Target{})}
-		calls := visit.Config{Outside: w.Channel, Sessions: f.Lists.Node.Sessions(), Touch: func() {}}
+		end := &push.Subscription{Device: f.Lists.Self, Serial: push.SerialAt(f.Wall()), Target: mark.On(push.Target{})}
+		calls := visit.Config{Outside: w.Channel, Sessions: f.Lists.Sessions(), Touch: func() {}}
 		w.errand, w.beganAt = visit.Subscribe(now, calls, w.list, end, manner), now
 	}
 	switch list, err := w.errand.Tick(now); {

@@ -1,6 +1,8 @@
 package guest
 
 import (
+	"io"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -12,20 +14,16 @@ import (
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-// Node is what Lists needs of a phone.
-type Node interface {
-	// Guests yields those of its channels.
-	Guests(yield func(*Guest) bool)
-	Key() wire.Key
-	Sessions() visit.Sessions
-	// Inquire asks whoever is at an address for a later list than that.
-	Inquire(to netip.AddrPort, list *fleet.List)
-}
-
 // Lists gets a phone its fleets' newest lists, once for all its channels.
 type Lists struct {
-	Node Node
-	Rand *rand.Rand
+	Self wire.Key
+	// Guests yields those of the node's channels.
+	Guests   iter.Seq[*Guest]
+	Sessions func() *session.Endpoint
+	Send     func(to netip.AddrPort, packet []byte)
+	Rand     *rand.Rand
+	Entropy  io.Reader
+
 	// fetching is the call for a newer one, or nil.
 	fetching  *session.Call
 	farewells *Farewells
@@ -38,7 +36,7 @@ func (l *Lists) all() (lists []*fleet.List) {
 			lists = append(lists, list)
 		}
 	}
-	for g := range l.Node.Guests {
+	for g := range l.Guests {
 		add(g.list)
 		for _, e := range g.errands {
 			add(e.List())
@@ -58,12 +56,26 @@ func (l *Lists) Silent(keeper fleet.Keeper) {
 		if !slices.Contains(stale.Keepers, keeper) {
 			continue
 		}
-		l.Node.Inquire(keeper.Addr, stale)
+		l.inquire(keeper.Addr, stale, wire.Key{})
 		for _, list := range lists {
 			if other := list.Keepers[l.Rand.IntN(len(list.Keepers))]; list.Fleet == stale.Fleet && other.Addr != keeper.Addr {
-				l.Node.Inquire(other.Addr, stale)
+				l.inquire(other.Addr, stale, wire.Key{})
 			}
 		}
+	}
+}
+
+// inquire asks whoever is at an address for a later list than that, or with a keeper's key answers.
+func (l *Lists) inquire(to netip.AddrPort, list *fleet.List, keeper wire.Key) {
+	if packet, err := (fleet.Inquiry{List: list.Number, Keeper: keeper}).Seal(list.Fleet, l.Entropy); err == nil {
+		l.Send(to, packet)
+	}
+}
+
+// Answer has a keeper with that list name itself to a phone whose list is stale.
+func (l *Lists) Answer(from netip.AddrPort, packet []byte, list *fleet.List) {
+	if q, ok := fleet.OpenInquiry(list.Fleet, packet); ok && q.Keeper == (wire.Key{}) && q.List < list.Number {
+		l.inquire(from, list, l.Self)
 	}
 }
 
@@ -79,7 +91,7 @@ func (l *Lists) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 
 // Fetch gets a keeper's list, for all that go by an earlier one.
 func (l *Lists) Fetch(now mono.Time, at fleet.Keeper) {
-	sessions := l.Node.Sessions()
+	sessions := l.Sessions()
 	if l.fetching != nil && !sessions.Failing(l.fetching.To) {
 		return
 	}
@@ -91,7 +103,7 @@ func (l *Lists) Fetch(now mono.Time, at fleet.Keeper) {
 		for _, e := range l.farewells.errands() {
 			e.Follow(now, list)
 		}
-		for g := range l.Node.Guests {
+		for g := range l.Guests {
 			if visit.EditionOf(g.list).Fleet == list.Fleet {
 				g.learn(list)
 			}
@@ -104,6 +116,6 @@ func (l *Lists) Fetch(now mono.Time, at fleet.Keeper) {
 
 // Cancel ends that call.
 func (l *Lists) Cancel() {
-	l.Node.Sessions().Cancel(l.fetching)
+	l.Sessions().Cancel(l.fetching)
 	l.fetching = nil
 }
