@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/answers"
 	"kestrel.example/skein/internal/proto/history"
 )
 
@@ -19,8 +20,8 @@ var ErrAsking = fmt.Errorf("%w: its neighbours are being asked about the message
 var ErrForgottenAnswer = errors.New("the message answers one that is older than this node and its neighbours remember")
 
 // checkOrder returns an error unless a new message would follow all that the app has sent, and the messages that it answers.
-func (c *Channel) checkOrder(answers []wire.ID) error {
-	err := cmp.Or(c.checkPushed(), c.checkAnswers(answers))
+func (c *Channel) checkOrder(answered []wire.ID) error {
+	err := cmp.Or(c.checkPushed(), c.checkAnswers(answered))
 	if errors.Is(err, ErrBusy) { // the questions must leave
 		c.touch()
 		c.node.settle()
@@ -59,45 +60,28 @@ func (c *Channel) checkPushed() error {
 	return fmt.Errorf("%w: %v came in a push", ErrAsking, pushed[0])
 }
 
-// checkAnswers returns an error unless the member has had the messages with these IDs. A new message's deps cover the
-// whole log, so it then follows them.
-func (c *Channel) checkAnswers(ids []wire.ID) (err error) {
-	inquiries := 0
-	for _, id := range ids {
-		if own, _ := c.outbox.Find(id); c.store.Logged(id) || c.store.Had(id) || own != nil && !slices.Contains(c.settings.Bypassed, id) {
-			continue
-		}
-		if c.visitor != nil && c.visitor.Current() && c.store.MayHaveTrimmed(id) && (c.onVisit || c.synced == 0) { // only neighbours can tell
-			c.stay()
-			return ErrAsking
-		}
-		if !c.mayHaveHadLongAgo(id) {
-			return c.unknownAnswer(id)
-		}
-		if c.synced == 0 { // a restored folder may lack a message that low
-			return c.unsyncedAnswer(id)
-		}
-		if inquiries++; inquiries > history.MaxInquiries {
-			return fmt.Errorf("%w: it answers over %d that are that old", ErrForgottenAnswer, history.MaxInquiries)
-		}
-		switch c.history.Inquire(c.now(), id, c.store.Horizon()) {
-		case history.Denied:
-			return c.unknownAnswer(id)
-		case history.Forgotten:
-			return fmt.Errorf("%w: %v", ErrForgottenAnswer, id)
-		case history.Asking:
-			err = ErrAsking
-		}
+// checkAnswers returns an error unless the member has had the messages with these IDs.
+func (c *Channel) checkAnswers(ids []wire.ID) error {
+	m := answers.Member{Store: c.store, Graph: c.graph, Outbox: c.outbox, History: c.history, Bypassed: c.settings.Bypassed, Synced: c.synced != 0}
+	m.OnlyVisits = c.visitor != nil && c.visitor.Current() && (c.onVisit || !m.Synced)
+	switch verdict, id := m.Check(c.now(), ids); verdict {
+	case answers.Had:
+		return nil
+	case answers.Unknown:
+		return c.unknownAnswer(id)
+	case answers.Unsynced:
+		return c.unsyncedAnswer(id)
+	case answers.Forgotten:
+		return fmt.Errorf("%w: %v", ErrForgottenAnswer, id)
+	case answers.TooMany:
+		return fmt.Errorf("%w: it answers over %d that are that old", ErrForgottenAnswer, history.MaxInquiries)
+	case answers.Unlinked:
+		c.stay()
 	}
-	return err
+	return ErrAsking
 }
 
-// mayHaveHadLongAgo reports whether id is older than the record of trimmed IDs, and not known to be lacking.
-func (c *Channel) mayHaveHadLongAgo(id wire.ID) bool {
-	return c.store.MayHaveTrimmed(id) && !c.graph.Holds(id) && !c.graph.Awaits(id)
-}
-
-// unsyncedAnswer returns the error for an answer to such a message, until the member has compared with its neighbours.
+// unsyncedAnswer returns the error for an answer to a very old message, until the member has compared with its neighbours.
 func (c *Channel) unsyncedAnswer(id wire.ID) error {
 	switch {
 	case !c.Awake():
