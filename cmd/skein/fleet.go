@@ -29,7 +29,7 @@ type fleetCommand struct {
 	Replace    fleetReplaceCommand `cmd:"" help:"Put a keeper that is running in the place of another, which may be dead."`
 	Set        fleetSetCommand     `cmd:"" help:"Set each channel's quota and retention."`
 	Revoke     fleetRevokeCommand  `cmd:"" help:"Take no more from an account."`
-	AcceptLoss fleetAcceptCommand  `cmd:"" help:"Go on where two of three keepers are lost, with what is left."`
+	AcceptLoss fleetAcceptCommand  `cmd:"" help:"Go on with what is left, where two of three keepers are lost or damage cannot be mended."`
 }
 
 type fleetNewCommand struct {
@@ -75,31 +75,32 @@ type fleetStatusCommand struct {
 }
 
 func (c *fleetStatusCommand) Run(ctx context.Context) error {
-	_, err := c.ask(ctx, seat.StatusRequest())
-	return err
-}
-
-type fleetAcceptCommand struct{ fleetStatusCommand }
-
-func (c *fleetAcceptCommand) Run(ctx context.Context) error {
-	reports, err := c.ask(ctx, seat.AcceptLossRequest())
+	key, list, err := c.load()
 	if err != nil {
 		return err
 	}
-	return operator.CheckAccepted(reports)
+	list, reports, err := operator.AskAll(ctx, key, list, seat.StatusRequest())
+	if err != nil {
+		return err
+	}
+	return c.print(list, reports)
 }
 
-// ask sends all keepers a request, and prints their answers.
-func (c *fleetStatusCommand) ask(ctx context.Context, request []byte) ([]operator.Report, error) {
+type fleetAcceptCommand struct {
+	fleetStatusCommand
+	Wait time.Duration `default:"2m" placeholder:"DURATION" help:"Fail if a keeper is still mending after this time (default: ${default})."`
+}
+
+func (c *fleetAcceptCommand) Run(ctx context.Context) error {
 	key, list, err := c.load()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	list, reports, err := operator.AskAll(ctx, key, list, request)
+	list, reports, err := operator.AcceptLoss(ctx, key, list, c.Wait)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return reports, c.print(list, reports)
+	return errors.Join(c.print(list, reports), operator.CheckAccepted(reports))
 }
 
 func (c *fleetStatusCommand) print(list *fleet.List, reports []operator.Report) error {

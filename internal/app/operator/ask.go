@@ -74,6 +74,8 @@ func AskAll(ctx context.Context, operator ed25519.PrivateKey, own *fleet.List, r
 
 func (r Report) answered() bool { return r.Status != nil }
 
+func (r Report) broken() bool { return r.answered() && r.Status.Broken > 0 }
+
 // has reports whether the keeper goes by that very list. An old copy of the fleet's folder can sign another of its number.
 func (r Report) has(list *fleet.List) bool {
 	return r.answered() && r.Status.List == list.Number && bytes.Equal(r.List.Raw, list.Raw)
@@ -112,6 +114,8 @@ func CheckAccepted(reports []Report) error {
 		switch {
 		case r.answered() && r.Status.Stuck > 0:
 			return fmt.Errorf("the keeper at %v is still stuck in %d seats", r.Addr, r.Status.Stuck)
+		case r.broken():
+			return fmt.Errorf("the keeper at %v is still %s", r.Addr, Describe(r.Status))
 		case !r.answered() && slices.ContainsFunc(reports, seated) && !slices.ContainsFunc(reports, missed):
 			return fmt.Errorf("the keeper at %v has not answered, and no other has missed it for 5 s", r.Addr)
 		}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -57,6 +58,10 @@ func (k *Keeper) review(now mono.Time, c *kept) {
 	}
 	if c.Recovering() != "" && k.seats.View(id) != (fleet.View{}) { // or its next start would count the disk as lost again
 		c.EndRecovery()
+	}
+	if damaged := c.Damaged(); !slices.Equal(damaged, c.damaged) {
+		c.damaged = damaged
+		k.seats.Changed(now, id)
 	}
 	if c.unsaved {
 		k.savePasses(c)

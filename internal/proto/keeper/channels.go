@@ -23,6 +23,8 @@ type kept struct {
 	bars  bars
 	// entries is the length of its log when last seen, and edition that of its introducers.
 	entries, edition uint64
+	// damaged is what the siblings are told of its bad records.
+	damaged []wire.ID
 	// linksForRecords is true while a sibling of the first release has more records than it can send in a call.
 	linksForRecords bool
 }

@@ -39,6 +39,9 @@ type debt struct {
 	overdue bool
 	// tries counts the answers to wants of these heads.
 	tries int
+	// damaged is that of the sibling's last entry, and inVain counts the last fetches at which nothing else was lacking.
+	damaged []wire.ID
+	inVain  int
 }
 
 // ledger holds the debts to one sibling.
@@ -103,7 +106,7 @@ func (s *Seats) owe(now mono.Time, p *peer, e entry) {
 		p.debts[e.channel], p.queue = d, append(p.queue, d)
 		p.owing[i]++
 	}
-	if d.later = e.heads; s.bars(p, i) {
+	if d.later, d.damaged = e.heads, e.damaged; s.bars(p, i) {
 		if !d.bars {
 			p.barring[i]++
 			d.bars, d.chaseAt = true, now
@@ -117,17 +120,20 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 	if s.lacks(d.channel, d.heads) {
 		return false
 	}
-	i := fleet.ShardOf(d.channel)
-	if d.bars {
-		d.bars = false
-		p.barring[i]--
-	}
+	p.unbar(d)
 	if d.heads, d.chaseAt, d.overdue, d.tries = d.later, now.Add(grace), false, 0; s.lacks(d.channel, d.heads) {
 		return false
 	}
 	delete(p.debts, d.channel)
-	p.owing[i]--
+	p.owing[fleet.ShardOf(d.channel)]--
 	return true
+}
+
+func (l *ledger) unbar(d *debt) {
+	if d.bars {
+		d.bars = false
+		l.barring[fleet.ShardOf(d.channel)]--
+	}
 }
 
 // unpack takes the answer to a want.
@@ -176,6 +182,7 @@ func (s *Seats) chase(now mono.Time, p *peer) {
 			p.wants = append(p.wants, Want{Channel: d.channel})
 		case d.tries >= shortTries:
 			s.host.Fetch(d.channel, p.Keeper, d.heads)
+			s.excuseDamaged(p, d)
 		default:
 			if w := s.host.Want(d.channel, d.heads); len(w.IDs) > 0 {
 				p.wants = append(p.wants, w)

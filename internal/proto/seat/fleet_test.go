@@ -185,6 +185,9 @@ func (k *keeper) Listed()                  {}
 func (k *keeper) Release(c wire.ChannelID) { k.released = append(k.released, c) }
 func (k *keeper) Usage() Usage             { return Usage{} }
 
+func (k *keeper) Damaged(wire.ChannelID) []wire.ID { return nil }
+func (k *keeper) GiveUpDamaged() []wire.ChannelID  { return nil }
+
 func (k *keeper) Annex(wire.ChannelID) annex.Annex { return nil }
 
 func (k *keeper) AskRecords(wire.ChannelID, fleet.Keeper, func(bool)) func() { return nil }

@@ -72,12 +72,13 @@ func readPoll(r *wire.Reader) poll {
 }
 
 // report answers a poll. If the two have different lists, it holds only the number, and the list if that is the newer.
-// The first release leaves out the last line, and a poll's questions.
+// The first release leaves out the last two lines, and a poll's questions. The second leaves out the last.
 //
 //	list's number | length, list | count, { generation, silent[1] } | whole[8] | ready[8] | covers[8]
 //	              | cursor | ended[1] | count, { channel[16], count, heads }
 //	              | count, { channel[16], length, ticket, count, { length, bundle }, count, expired IDs }
 //	              | abreast[8] | unused[1] | for each channel with heads above: its annex's digest[8] | answers, laid out like questions
+//	              | for each channel with heads above: count, damaged IDs
 type report struct {
 	list  uint64
 	newer []byte
@@ -125,6 +126,8 @@ type entry struct {
 	heads   []wire.ID
 	// annex is the digest of that, or 0.
 	annex uint64
+	// damaged holds the highest IDs whose records the keeper cannot supply.
+	damaged []wire.ID
 }
 
 func (r report) append() []byte {
@@ -152,7 +155,11 @@ func (r report) append() []byte {
 	for _, e := range r.entries {
 		b = binary.BigEndian.AppendUint64(b, e.annex)
 	}
-	return appendAnnexed(b, r.answers)
+	b = appendAnnexed(b, r.answers)
+	for _, e := range r.entries {
+		b = wire.AppendIDs(b, e.damaged)
+	}
+	return b
 }
 
 func parseReport(data []byte) (_ report, ok bool) {
@@ -180,6 +187,11 @@ func parseReport(data []byte) (_ report, ok bool) {
 			got.entries[i].annex = r.Uint64()
 		}
 		got.answers = readAnnexed(&r)
+	}
+	if r.Len() > 0 {
+		for i := range got.entries {
+			got.entries[i].damaged = readIDs(&r)
+		}
 	}
 	return got, r.Err() == nil
 }

@@ -2,6 +2,7 @@ package seat
 
 import (
 	"encoding/json"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -80,6 +81,7 @@ func PublishRequest(list *fleet.List) []byte { return append([]byte{kindPublish}
 func StatusRequest() []byte { return []byte{kindStatus} }
 
 // AcceptLossRequest has a keeper go on in the shards that are stuck, or wait for a silent keeper, with what is left of them.
+// It also gives up the damaged records that it has searched for in vain.
 func AcceptLossRequest() []byte { return []byte{kindAcceptLoss} }
 
 // Serve answers a request of a kind from FirstKind up, from one who has proved that key. It answers nothing to one that
@@ -114,17 +116,21 @@ func (s *Seats) ServeFrom(now mono.Time, caller fleet.Keeper, request []byte) []
 }
 
 func (s *Seats) acceptLoss(now mono.Time) {
-	loss := Loss{At: s.host.Wall().UTC().Truncate(time.Second)}
+	var lost shardSet
+	for _, channel := range s.host.GiveUpDamaged() {
+		lost |= 1 << fleet.ShardOf(channel)
+	}
 	for i := range fleet.Shard(fleet.Shards) {
 		sh := &s.shards[i]
 		if sh.stage != comparing || slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return !p.ended && !s.silent(now, p) }) {
 			continue
 		}
 		if s.fill(i, sh.told()); sh.stage == filling {
-			loss.Shards++
+			lost |= 1 << i
 		}
 	}
-	if loss.Shards > 0 {
+	if lost != 0 {
+		loss := Loss{s.host.Wall().UTC().Truncate(time.Second), bits.OnesCount64(uint64(lost))}
 		earlier := s.record.Losses[max(0, len(s.record.Losses)+1-lossesKept):]
 		s.record.Losses, s.saveAt = append(slices.Clip(earlier), loss), now
 	}

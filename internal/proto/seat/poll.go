@@ -138,8 +138,8 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 			break
 		}
 		if p.seats.has(fleet.ShardOf(c.channel)) {
-			e := entry{c.channel, s.host.Heads(c.channel), s.host.Annex(c.channel).Digest()}
-			r.entries, size = append(r.entries, e), size+len(c.channel)+8+len(e.heads)*(wire.HashSize+4)
+			e := entry{c.channel, s.host.Heads(c.channel), s.host.Annex(c.channel).Digest(), s.damaged(c.channel)}
+			r.entries, size = append(r.entries, e), size+len(c.channel)+8+(len(e.heads)+len(e.damaged))*(wire.HashSize+4)
 		}
 	}
 	r.answers = s.answerQuestions(p, q.questions, questionsBytes)

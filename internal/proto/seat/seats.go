@@ -31,6 +31,10 @@ type Host interface {
 	// Heads returns those of an open channel that are on disk, and Ticket its ticket.
 	Heads(wire.ChannelID) []wire.ID
 	Ticket(wire.ChannelID) []byte
+	// Damaged returns the IDs of an open channel's records whose bytes have gone bad. Changed follows a change in them.
+	Damaged(wire.ChannelID) []wire.ID
+	// GiveUpDamaged gives up what damage has taken and no member in reach has. It returns the channels in which there was any.
+	GiveUpDamaged() []wire.ChannelID
 	// Has reports whether an open channel has had id on disk, or has given it up.
 	Has(channel wire.ChannelID, id wire.ID) bool
 	// Open starts to open a channel that a sibling has admitted. If it is open, it takes the ticket's passes.

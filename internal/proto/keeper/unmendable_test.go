@@ -1,0 +1,72 @@
+package keeper_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/seat"
+)
+
+// loneRecord leaves a damaged record at the first keeper, which no other keeper or member has. All keepers are down.
+func loneRecord(t *testing.T, sequels int) (w *world, bob member, lone wire.ID) {
+	w = newWorld(t)
+	ann, bob := w.attached(1), w.attached(1)
+	ann.keep("hello")
+	w.run(2 * time.Second)
+	bob.phone.Node, w.keepers[1].Node, w.keepers[2].Node = nil, nil, nil
+	lone = ann.send(strings.Repeat("a", 2000))
+	for range sequels {
+		ann.send("after")
+	}
+	w.run(4 * time.Second)
+	ann.phone.Node, w.keepers[0].Node = nil, nil
+	for _, name := range w.keepers[0].disk.Files() {
+		if strings.HasSuffix(name, ".log") {
+			file := must(w.keepers[0].disk.Open(name))
+			must(file.WriteAt([]byte("zzzz"), file.Size()-1000))
+		}
+	}
+	return w, bob, lone
+}
+
+func TestADamagedRecordThatWasNeverKeptStopsNoOtherKeeper(t *testing.T) {
+	for sequels := range 2 {
+		w, bob, _ := loneRecord(t, sequels)
+		for _, k := range w.keepers {
+			k.start()
+		}
+		if w.run(5 * time.Second); w.keepers[0].keeper.Status(w.now).Broken != 1 {
+			t.Fatal("nothing is damaged")
+		}
+		bob.restart().keep("going on")
+	}
+}
+
+func TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator(t *testing.T) {
+	for sequels := range 2 {
+		w, bob, _ := loneRecord(t, sequels)
+		damaged, sound, wiped := w.keepers[0], w.keepers[1], w.keepers[2]
+		for _, k := range w.keepers {
+			k.start()
+		}
+		w.run(5 * time.Second)
+		wiped.wipe()
+		if w.run(2 * time.Minute); wiped.ready() || damaged.keeper.Status(w.now).Broken != 1 {
+			t.Fatal("the record is given up unasked")
+		}
+		for range 20 { // as the command does
+			for _, k := range w.keepers {
+				k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+			}
+			w.run(250 * time.Millisecond)
+		}
+		if status := damaged.keeper.Status(w.now); status.Broken > 0 || len(status.Losses) == 0 {
+			t.Fatalf("with %d sequels: %+v", sequels, status)
+		}
+		w.within(3*time.Minute, "the refill", wiped.ready)
+		sound.Node = nil
+		bob.restart().keep("going on")
+	}
+}
