@@ -215,7 +215,8 @@ func TestARefillPassesNothingThatASiblingHasLostToDamage(t *testing.T) {
 	ann.phone.Node = nil
 	for _, name := range damaged.disk.Files() {
 		if strings.HasSuffix(name, "00000002.log") {
-			must(0, must(damaged.disk.Open(name)).Truncate(0))
+			file := must(damaged.disk.Open(name))
+			must(file.WriteAt(make([]byte, file.Size()), 0)) // a start would notice a shorter file
 		}
 	}
 	damaged.start()
