@@ -1,10 +1,12 @@
 package keeper_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/seat"
 )
@@ -69,4 +71,25 @@ func TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator(t *testing.T) {
 		sound.Node = nil
 		bob.restart().keep("going on")
 	}
+}
+
+func TestAKeeperMendsAnEmptiedSegmentAsItStarts(t *testing.T) {
+	w := newWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 400_000 }) // so that segments close early
+	ann, k := w.attached(1), w.keepers[0]
+	for range 30 {
+		ann.keep(strings.Repeat("a", 5000))
+	}
+	w.run(2 * time.Second)
+	ann.phone.Node = nil
+	files := k.disk.Files()
+	name := files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, "00000002.log") })]
+	size := must(k.disk.Open(name)).Size()
+	must(0, must(k.disk.Open(name)).Truncate(0))
+	if k.start(); k.keeper.Status(w.now).Broken != 1 {
+		t.Fatal("the status shows no damage")
+	}
+	w.within(time.Minute, "the mending", func() bool {
+		return k.keeper.Status(w.now).Broken == 0 && must(k.disk.Open(name)).Size() == size
+	})
 }
