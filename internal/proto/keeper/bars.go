@@ -14,8 +14,9 @@ const reviewEvery = 250 * time.Millisecond
 
 // bars is what a channel was last told.
 type bars struct {
-	// links is true while an owned channel may lack a ban. A link that it only kept quiet on would hold up the phone's Sync.
-	links bool
+	// phones is true while an owned channel may lack a ban. Links is then true too, unless it needs one to a sibling, since a
+	// link that it only kept quiet on would hold up the phone's Sync.
+	phones, links bool
 	// trims is true while its retention may have been lifted.
 	trims bool
 }
@@ -52,9 +53,13 @@ func (k *Keeper) reviewAll(now mono.Time) {
 func (k *Keeper) review(now mono.Time, c *kept) {
 	id := c.ID()
 	// One that has lost the seat is a member like any other, and needs links to leave.
-	if next := (bars{c.owned && !c.linksForRecords && k.seats.Seated(id) && !k.seats.Informed(now, id), !k.seats.ListHolds(now, id)}); next != c.bars {
+	uninformed := c.owned && k.seats.Seated(id) && !k.seats.Informed(now, id)
+	if !uninformed {
+		c.linksForRecords = false
+	}
+	if next := (bars{uninformed, uninformed && !c.linksForRecords, !k.seats.ListHolds(now, id)}); next != c.bars {
 		c.bars = next
-		c.Bar(next.links)
+		c.Bar(next.phones, next.links)
 	}
 	if c.Recovering() != "" && k.seats.View(id) != (fleet.View{}) { // or its next start would count the disk as lost again
 		c.EndRecovery()

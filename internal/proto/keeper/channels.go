@@ -25,7 +25,8 @@ type kept struct {
 	entries, edition uint64
 	// damaged is what the siblings are told of its bad records.
 	damaged []wire.ID
-	// linksForRecords is true while a sibling of the first release has more records than it can send in a call.
+	// linksForRecords is true once a sibling of the first release has had more records than it can send in a call, until the
+	// keeper is informed.
 	linksForRecords bool
 }
 

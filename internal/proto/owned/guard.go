@@ -85,6 +85,8 @@ type Guard struct {
 	strangers flow.Bucket
 	// stale is true if records have come that the channel has yet to act on.
 	stale bool
+	// withholding is that of the last Withhold.
+	withholding bool
 	writes
 }
 

@@ -52,6 +52,20 @@ func (g *Guard) Principal(node wire.Key) wire.Key {
 	return node
 }
 
+// Links implements papers.Member. Keepers copy from each other whatever the records say of their fleet, or one channel's
+// ban of it would leave a seat unfilled for good.
+func (g *Guard) Links(node wire.Key, roles bool) bool {
+	return roles && !g.withholding || g.config.Settings.Ticket != nil && g.Principal(node) != node
+}
+
+// Withhold says whether a keeper may lack a ban, and so may give messages only to other keepers.
+func (g *Guard) Withhold(withholding bool) {
+	if g != nil {
+		g.withholding = withholding
+		g.exchange.Review(g.now())
+	}
+}
+
 // FleetChanged judges the links again.
 func (g *Guard) FleetChanged() {
 	if g != nil {

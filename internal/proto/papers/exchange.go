@@ -26,6 +26,8 @@ type Member interface {
 	Changing() bool
 	// Principal returns the key whose role counts for a node: its own, or for a keeper its fleet's.
 	Principal(node wire.Key) wire.Key
+	// Links reports whether a link to a node may carry messages, given whether both ends have a role.
+	Links(node wire.Key, roles bool) bool
 	// Admit opens a link to the rest of the protocol, with the packets that have waited for that. Expel undoes it.
 	Admit(p *mesh.Peer, packets [][]byte)
 	Expel(p *mesh.Peer)

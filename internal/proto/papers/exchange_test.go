@@ -51,6 +51,8 @@ type member struct {
 	unfounded []policy.Seat
 }
 
+func (m *member) Links(_ wire.Key, roles bool) bool { return roles }
+
 func (m *member) Principal(key wire.Key) wire.Key { return key }
 func (m *member) Changing() bool                  { return m.storing }
 func (m *member) Admit(*mesh.Peer, [][]byte)      {}

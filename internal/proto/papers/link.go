@@ -57,8 +57,7 @@ func retryPause(p *mesh.Peer, tries int) time.Duration {
 
 // review opens or closes a link to the rest of the protocol.
 func (e *Exchange) review(now mono.Time, p *mesh.Peer) {
-	l, member := e.links.At(p), e.hasRole(p.Key)
-	admitted := member && e.hasRole(e.Self)
+	l, admitted := e.links.At(p), e.Member.Links(p.Key, e.hasRole(p.Key) && e.hasRole(e.Self))
 	if l.admitted == admitted {
 		return
 	}
@@ -76,7 +75,7 @@ func (e *Exchange) review(now mono.Time, p *mesh.Peer) {
 }
 
 func (e *Exchange) shun(p *mesh.Peer) {
-	if l := e.links.At(p); !l.shunned && !e.hasRole(p.Key) {
+	if l := e.links.At(p); !l.shunned && !l.admitted && !e.hasRole(p.Key) {
 		l.shunned, l.waiting = true, nil
 		e.Member.Shun(p)
 	}
