@@ -20,8 +20,8 @@ type comparison struct {
 	// again is true if the annex may have changed since the pass began, at beganAt.
 	again   bool
 	beganAt mono.Time
-	// since is as of when this keeper has all that the sibling had.
-	since mono.Time
+	// since is as of when this keeper has all that the sibling had, and onDisk as of when it has stored that.
+	since, onDisk mono.Time
 	// bars is that of a debt.
 	bars    bool
 	chaseAt mono.Time
@@ -71,7 +71,7 @@ func (s *Seats) oweAnnex(now mono.Time, p *peer, e entry) {
 		if p.comparisons == nil {
 			p.comparisons, p.compared = map[wire.ChannelID]*comparison{}, map[wire.ChannelID]uint64{}
 		}
-		c = &comparison{channel: e.channel, since: p.readAt, chaseAt: now.Add(grace)}
+		c = &comparison{channel: e.channel, since: p.readAt, onDisk: p.readAt, chaseAt: now.Add(grace)}
 		p.comparisons[e.channel], p.turns = c, append(p.turns, c)
 	}
 	c.named, c.again = e.annex, c.again || e.annex != c.named || e.annex == 0
@@ -90,7 +90,10 @@ func (s *Seats) settle(now mono.Time, p *peer, c *comparison) bool {
 	p.count(c, -1)
 	switch storing := s.host.Annex(c.channel).Storing(); {
 	case !matches && c.again:
-		*c = comparison{channel: c.channel, named: c.named, since: c.beganAt, bars: c.bars && storing, chaseAt: now.Add(grace)}
+		if !storing {
+			c.onDisk = c.beganAt
+		}
+		*c = comparison{channel: c.channel, named: c.named, since: c.beganAt, onDisk: c.onDisk, bars: c.bars && storing, chaseAt: now.Add(grace)}
 	case storing:
 		c.since = p.readAt
 	default:

@@ -22,6 +22,12 @@ type cover struct {
 	fence  Generation
 }
 
+// fencing is the cover for which a sibling has been ready, and has known the fence, since the poll that was sent at a time.
+type fencing struct {
+	cover
+	at mono.Time
+}
+
 func (c cover) holds(sh *shard) bool {
 	return slices.Contains(sh.siblings[:], c.absent) && c.absent.generation == c.fence
 }
@@ -46,21 +52,40 @@ func (s *Seats) silentToAll(now mono.Time, p *peer) bool {
 	})
 }
 
-// coverAbsent follows a report that has ended a sibling's feed.
+// coverAbsent follows a report that has ended a sibling's feed. What that sibling has stored after it knew the fence can be
+// kept only with this keeper's word, so a busy shard need not be without debts.
 func (s *Seats) coverAbsent(now mono.Time, present *peer) {
 	for i := range fleet.Shard(fleet.Shards) {
-		sh := &s.shards[i]
-		if sh.stage != ready || !present.shared.has(i) || !present.ready.has(i) {
+		sh, fenced := &s.shards[i], &present.fenced[i]
+		if !present.shared.has(i) || !present.ready.has(i) {
 			continue
 		}
 		absent := sh.siblings[1-slices.Index(sh.siblings[:], present)]
-		switch {
+		switch next := (cover{absent, absent.generation}); {
 		case !absent.generation.isFence():
-			if s.silentToAll(now, absent) {
+			if sh.stage == ready && s.silentToAll(now, absent) {
 				s.hear(now, absent, Generation{Count: absent.generation.Count + 1})
 			}
-		case present.rumours[s.list.Index(absent.Key)].generation == absent.generation && present.owing[i] == 0:
-			sh.cover = cover{absent, absent.generation}
+		case sh.cover != next && present.rumours[s.list.Index(absent.Key)].generation == absent.generation:
+			if fenced.cover != next {
+				*fenced = fencing{next, present.readAt}
+			}
+			if sh.stage == ready && s.copied(present, i, fenced.at) {
+				sh.cover = next
+			}
 		}
 	}
 }
+
+// copied reports whether all that a sibling had of a shard at some time is on this disk.
+func (s *Seats) copied(p *peer, i fleet.Shard, asOf mono.Time) bool {
+	return p.owing[i] == 0 || !slices.ContainsFunc(p.queue, func(d *debt) bool {
+		return fleet.ShardOf(d.channel) == i && d.since < asOf && p.debts[d.channel] == d
+	}) && !slices.ContainsFunc(p.turns, func(c *comparison) bool {
+		return fleet.ShardOf(c.channel) == i && p.comparisons[c.channel] == c && (c.bars || c.named != 0 && c.onDisk < asOf)
+	})
+}
+
+// leans reports whether the keeper has filled a shard from one sibling's cover, and has none of its own yet. If that sibling
+// stopped now, it would wait for the absent one at its start.
+func (sh *shard) leans() bool { return sh.borrowed.holds(sh) && !sh.cover.holds(sh) }

@@ -32,6 +32,8 @@ type debt struct {
 	heads   []wire.ID
 	// later, unless nil, are the sibling's newest heads. They wait their turn, so that a debt ends under any load.
 	later []wire.ID
+	// since is as of when this keeper has all that the sibling had. The polls that brought heads and later were sent at headsAt and laterAt.
+	since, headsAt, laterAt mono.Time
 	// bars is true if the keeper may not count for the channel until it has the heads.
 	bars    bool
 	chaseAt mono.Time
@@ -92,7 +94,7 @@ func (s *Seats) shares(p *peer, channel wire.ChannelID) bool {
 }
 
 // owe takes an entry of a sibling's feed.
-func (s *Seats) owe(now mono.Time, p *peer, e entry) {
+func (s *Seats) owe(now, sentAt mono.Time, p *peer, e entry) {
 	i := fleet.ShardOf(e.channel)
 	d := p.debts[e.channel]
 	if d == nil {
@@ -102,16 +104,16 @@ func (s *Seats) owe(now mono.Time, p *peer, e entry) {
 		if p.debts == nil {
 			p.debts = map[wire.ChannelID]*debt{}
 		}
-		d = &debt{channel: e.channel, heads: e.heads, chaseAt: now.Add(grace)}
+		d = &debt{channel: e.channel, heads: e.heads, since: p.readAt, headsAt: sentAt, chaseAt: now.Add(grace)}
 		p.debts[e.channel], p.queue = d, append(p.queue, d)
 		p.owing[i]++
 	}
-	if d.later, d.damaged = e.heads, e.damaged; s.bars(p, i) {
+	if d.later, d.laterAt, d.damaged = e.heads, sentAt, e.damaged; s.bars(p, i) {
 		if !d.bars {
 			p.barring[i]++
 			d.bars, d.chaseAt = true, now
 		}
-		d.heads = e.heads
+		d.heads, d.headsAt = e.heads, sentAt
 	}
 }
 
@@ -121,6 +123,7 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 		return false
 	}
 	p.unbar(d)
+	d.since, d.headsAt = d.headsAt, d.laterAt
 	if d.heads, d.chaseAt, d.overdue, d.tries = d.later, now.Add(grace), false, 0; s.lacks(d.channel, d.heads) {
 		return false
 	}

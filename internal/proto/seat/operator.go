@@ -143,9 +143,9 @@ func (s *Seats) Status(now mono.Time) Status {
 		switch sh := &s.shards[i]; {
 		case sh.stage == unseated:
 			continue
-		case sh.stage == ready && sh.vouchedFor(now):
+		case sh.stage == ready && sh.vouchedFor(now) && !sh.leans():
 			status.Ready++
-		case sh.stage == filling:
+		case sh.stage == ready && sh.vouchedFor(now), sh.stage == filling:
 			status.Filling++
 		case sh.stage == comparing && len(sh.told()) == len(sh.siblings):
 			status.Stuck++

@@ -48,6 +48,7 @@ type reading struct {
 	// standing and rumours are those of the last report that ended the feed.
 	standing
 	rumours []rumour
+	fenced  [fleet.Shards]fencing
 	ledger
 	annexLedger
 }
@@ -193,7 +194,7 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		s.unpack(p, got)
 	}
 	for _, e := range r.entries {
-		s.owe(now, p, e)
+		s.owe(now, sentAt, p, e)
 		s.oweAnnex(now, p, e)
 	}
 	s.chase(now, p)

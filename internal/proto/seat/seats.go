@@ -98,9 +98,10 @@ type shard struct {
 	siblings [fleet.Seats - 1]*peer
 	view     fleet.View
 	// sources are the siblings that it is filling from.
-	sources  []*peer
-	cover    cover
-	released bool
+	sources []*peer
+	// borrowed is the cover of the sibling that it has filled from alone.
+	cover, borrowed cover
+	released        bool
 	// abreast is true if this run has been ready, and has been in touch with a sibling ever since, last at touchAt. It has then seen what was kept.
 	abreast bool
 	touchAt mono.Time
@@ -296,8 +297,15 @@ func (sh *shard) told() (told []*peer) {
 }
 
 func (s *Seats) fill(i fleet.Shard, sources []*peer) {
-	if len(sources) > 0 {
-		s.shards[i].stage, s.shards[i].sources = filling, sources
+	if len(sources) == 0 {
+		return
+	}
+	sh := &s.shards[i]
+	sh.stage, sh.sources = filling, sources
+	for _, p := range sh.siblings {
+		if sources[0].covers.has(i) && p.generation.isFence() {
+			sh.borrowed = cover{p, p.generation}
+		}
 	}
 }
 
