@@ -121,6 +121,12 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 
 func unsettled(present, next *fleet.List, reports []Report) string {
 	needed, load := needs(present, next), next.Load()
+	reports = slices.Clone(reports)
+	for i, r := range reports {
+		if r.answered() && !r.has(next) && r.Status.DiskError != "" { // its siblings take it for silent too
+			reports[i].Status = nil
+		}
+	}
 	allAnswer := !slices.ContainsFunc(reports, func(r Report) bool { return !r.answered() })
 	for i, r := range reports {
 		switch s := r.Status; {

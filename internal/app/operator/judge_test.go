@@ -1,0 +1,45 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"testing"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/proto/seat"
+)
+
+// onPaper returns a fleet of four that does not run.
+func onPaper() running {
+	var keepers []fleet.Keeper
+	for i := range byte(4) {
+		keepers = append(keepers, fleet.Keeper{Key: wire.KeyOf(ed25519.NewKeyFromSeed(append(make([]byte, 31), i+1))), Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)+1)})
+	}
+	f := running{key: ed25519.NewKeyFromSeed(make([]byte, 32)), list: fleet.Found(keepers)}
+	Check(f.list.Sign(f.key))
+	return f
+}
+
+// sound returns the reports of keepers that are all ready under a list.
+func sound(list *fleet.List) (reports []Report) {
+	for i, k := range list.Keepers {
+		seats := list.Load()[i]
+		reports = append(reports, Report{k.Key.String(), k.Addr, &seat.Status{List: list.Number, Seats: seats, Ready: seats}, list})
+	}
+	return reports
+}
+
+func TestAKeeperThatCannotStoreTheListCountsAsSilent(t *testing.T) {
+	f := onPaper()
+	next := f.next(revoking("a"))
+	reports := sound(next)
+	for failed, inEffect := range []bool{true, false} {
+		reports[failed] = sound(f.list)[failed]
+		reports[failed].Status.DiskError = "read-only file system"
+		if why := unsettled(f.list, next, reports); (why == "") != inEffect {
+			t.Errorf("with %d failed disks: %q", failed+1, why)
+		}
+	}
+}
