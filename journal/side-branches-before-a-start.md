@@ -13,4 +13,4 @@ A start now lists up to 16 heads of what it skips. The member stores them, hands
 
 The story passes on 24 of 24 seeds (simulated), as `TestMembersFromNowNameASideBranchThatTheyHaveSkipped`.
 
-**What is left.** Only the 16 highest heads are named, only in answers to a round, and not by members that joined under an earlier format. If such a branch has no holder any more, a member that is owed it reports it missing.
+**What is left.** More than 16 heads [are merged](bugs/many-skipped-branches.md). Heads are named only in answers to a round, and not by members that joined under an earlier format. If such a branch has no holder any more, a member that is owed it reports it missing.

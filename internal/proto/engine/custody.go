@@ -31,6 +31,8 @@ type custody struct {
 	confirming confirming
 	// synced is the last round of the syncer whose end was reported, and pastGaps the first after the start or the last give-up.
 	synced, pastGaps reconcile.Ticket
+	// unnamed is a head for which a newcomer's start has had no room, until the next fold.
+	unnamed wire.ID
 	// handedOn, unless nil, is called when the member has left.
 	handedOn func(error)
 	// newcomer is true while the member was invited by others, and has yet to get their history.

@@ -1,9 +1,13 @@
 package engine
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/history"
 )
 
 // maxHeads is how many heads are let be. Honest members make so many only when hundreds return at once.
@@ -21,12 +25,20 @@ func (c *Channel) boundHeads(delivered *wire.Bundle) {
 	}
 }
 
+// foldUnnamed plans a fold if a newcomer from now skips more heads than it can name. Its neighbours might never hear of the rest.
+func (c *Channel) foldUnnamed() {
+	if heads := c.store.DurableHeads(); len(heads) > history.MaxSideHeads && !c.box.Blind() && c.Role() >= record.Writer {
+		c.unnamed, c.foldAt = heads[0], min(c.foldAt, c.now().Add(history.PromptMeeting))
+	}
+}
+
 // fold merges heads into one empty bundle, unless another member has done so meanwhile.
 func (c *Channel) fold() {
 	c.foldAt = mono.Never
 	// Once no new messages spread, the next one merges the heads. A fold would race it, and be left over.
 	heads, growing := c.store.DurableHeads(), c.now().Sub(c.grewAt) < c.election.Trip()
-	if (len(heads) > maxHeads && growing || len(heads) > 4*maxHeads) && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
+	unnamed := slices.Contains(heads, c.unnamed)
+	if c.unnamed = (wire.ID{}); (unnamed || len(heads) > maxHeads && growing || len(heads) > 4*maxHeads) && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
 		c.retryLaterIf(c.publishOnceSynced(wire.NewPacked(c.ID(), c.node.key, heads[:min(len(heads), wire.MaxCites)], nil)))
 	}
 }
