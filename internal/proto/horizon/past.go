@@ -77,3 +77,19 @@ func (h *Horizon) sideHeads(recent []wire.ID) []wire.ID {
 	heads = slices.Compact(slices.SortedFunc(slices.Values(append(heads, h.settings.SideHeads...)), wire.ID.Compare))
 	return heads[max(0, len(heads)-history.MaxSideHeads):]
 }
+
+// LostHeads returns the newest IDs that this member knows of and has not had, which nothing in its log can cite.
+// Neighbours hear of them, or a member with no link to one that trimmed them would never learn what it lacks. An ID that
+// never spread is left out: only members that hold a message which cites it have to wait for it.
+func (h *Horizon) LostHeads(gaps *history.History, formerHead func(wire.ID) bool, trims bool) []wire.ID {
+	ids := slices.DeleteFunc(slices.Concat(h.store.Gaps(), gaps.MissingHistory()), func(id wire.ID) bool { return id.Height < h.store.Top() || formerHead(id) })
+	ids = slices.DeleteFunc(append(ids, gaps.Uncited()...), h.held.Holds)
+	ids = slices.DeleteFunc(ids, func(id wire.ID) bool { return h.GaveUpUnspread(id, trims) })
+	// The same goes for the end of the history that it has skipped by joining from now.
+	if h.store.Top() < h.store.Waived().Start {
+		if before := h.store.BeforeStart(); len(before) > 0 {
+			ids = append(ids, slices.MaxFunc(before, wire.ID.Compare))
+		}
+	}
+	return ids
+}
