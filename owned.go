@@ -252,7 +252,11 @@ func (c *Channel) isVoid(id ID) bool {
 	if e, err := c.inner.Get(wire.ID(id)); err == nil {
 		m = e.Message
 	}
-	return m != nil && c.inner.Judge(policy.HeaderOf(m)).Void
+	if m == nil {
+		header, known := c.inner.Retried(wire.ID(id))
+		return known && c.inner.Judge(header).Void
+	}
+	return c.inner.Judge(policy.HeaderOf(m)).Void
 }
 
 var errVoid = fmt.Errorf("%w: the message is void, since its author may not write", ErrForbidden)

@@ -77,6 +77,9 @@ func (c *Channel) Policy() (*policy.State, error) { return c.owned.Policy() }
 // Judge returns a message's verdict.
 func (c *Channel) Judge(h policy.Header) Verdict { return c.owned.Judge(h) }
 
+// Retried is [idempotency.Keys.Retried].
+func (c *Channel) Retried(id wire.ID) (policy.Header, bool) { return c.keys.Retried(id) }
+
 // Moderate signs what draft returns with the owner's key, or if that is nil with the node's, and calls done once the records
 // are stored and count. Done is never called if the node closes first.
 func (c *Channel) Moderate(now mono.Time, owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) {

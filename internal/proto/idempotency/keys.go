@@ -31,11 +31,18 @@ type Config struct {
 type Keys struct {
 	Config
 	// kept holds those from before it last left, once they are read.
-	kept store.KeptKeys
+	kept    store.KeptKeys
+	retried []retried
 }
 
 // New returns the keys of a member.
-func New(config Config) *Keys { return &Keys{Config: config} }
+func New(config Config) *Keys {
+	k := &Keys{Config: config}
+	for _, b := range k.Store.Outbox() {
+		k.Saved(&b.Messages[0])
+	}
+	return k
+}
 
 // Tag returns what stands for an idempotency key in this device's messages.
 func (k *Keys) Tag(key string) wire.Tag { return k.tagIn(k.Settings.Scope(), key) }
@@ -91,6 +98,9 @@ func (k *Keys) Recall(key string, payload []byte) (id wire.ID, post wire.PostID,
 	}
 	if post = sent.ID.Hash; sent.Tag != (wire.Tag{}) {
 		post = wire.PostOf(wire.KeyOf(k.Author), sent.Tag, payload)
+	}
+	if !sent.Stray {
+		k.noteRetry(sent.ID, post)
 	}
 	return sent.ID, post, true, nil
 }

@@ -28,6 +28,8 @@ type KeyForms struct {
 type Keyed struct {
 	ID  wire.ID
 	Tag wire.Tag
+	// Stray is true if the folder has got it from others.
+	Stray bool
 }
 
 // TagKey returns what Save takes for a message with a tag.
@@ -83,7 +85,7 @@ func (f KeyForms) Find(payload []byte, recall func(Key, []byte) (wire.ID, bool, 
 	for _, form := range forms {
 		switch id, found, err := recall(form.key, payload); {
 		case found:
-			return Keyed{id, form.tag}, true, nil
+			return Keyed{id, form.tag, form.key.IsStray()}, true, nil
 		case errors.Is(err, ErrKeyReused):
 			reused = cmp.Or(reused, err)
 		case err != nil:
