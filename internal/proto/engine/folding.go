@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/record"
@@ -12,6 +13,9 @@ import (
 
 // maxHeads is how many heads are let be. Honest members make so many only when hundreds return at once.
 const maxHeads = 256
+
+// foldWait is how long a message gets to merge the heads that a newcomer has skipped.
+const foldWait = 2 * time.Second
 
 // boundHeads plans a fold once the heads are too many. Keys are free, so no limit on authors bounds them.
 // Another member's fold starts the countdown afresh.
@@ -28,7 +32,7 @@ func (c *Channel) boundHeads(delivered *wire.Bundle) {
 // foldUnnamed plans a fold if a newcomer from now skips more heads than it can name. Its neighbours might never hear of the rest.
 func (c *Channel) foldUnnamed() {
 	if heads := c.store.DurableHeads(); len(heads) > history.MaxSideHeads && !c.box.Blind() && c.Role() >= record.Writer {
-		c.unnamed, c.foldAt = heads[0], min(c.foldAt, c.now().Add(history.PromptMeeting))
+		c.unnamed, c.foldAt = heads[0], min(c.foldAt, c.now().Add(foldWait))
 	}
 }
 
