@@ -197,7 +197,11 @@ func (g *Guest) offerSubscription() {
 			g.conclude(err)
 		}
 	}
-	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner())
+	var known []wire.ID
+	if !told.Earlier.Live() { // otherwise its app may be owed a push of those
+		known = g.member.Visitor().Known()
+	}
+	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner(), known...)
 	s.offered, s.errand, s.withdraw = offer, e, g.start(e, func(err error) {
 		if err != nil {
 			end(err)

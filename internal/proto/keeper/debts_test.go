@@ -2,11 +2,15 @@ package keeper_test
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
 )
@@ -127,5 +131,26 @@ func TestRemindersOutlastQuickRestarts(t *testing.T) {
 				t.Errorf("with restarts of %v and a visit: %v, there are %d posts and then %d: %v", seats, visits, before, w.posts, w.taken)
 			}
 		}
+	}
+}
+
+func TestAnAttachPushesNoOldHistory(t *testing.T) {
+	w := newPushWorld(t)
+	cat, dan := w.join(2), member{phone: w.newNode()}
+	dan.phone.start()
+	dan.phone.Join(w.now, engine.Settings{Secret: secret(2), Members: []netip.AddrPort{cat.phone.addr}}, func(c *engine.Channel, err error) { dan.Channel = must(c, err) })
+	w.run(15 * time.Second)
+	for range 200 {
+		cat.send("old")
+		w.run(100 * time.Millisecond)
+	}
+	w.run(time.Minute)
+	dan.AppHasRead(w.now, dan.End())
+	must(0, errors.Join(dan.attach(w.pass(fleet.Admission{Account: "app"})), dan.subscribe("dan")))
+	w.run(time.Minute)
+	dan.phone.Sleep(w.now)
+	id := cat.keep("news")
+	if w.run(time.Second); !slices.Equal(w.taken["dan"], []wire.ID{id}) {
+		t.Errorf("the pushes are %v", w.taken)
 	}
 }

@@ -44,8 +44,12 @@ func (p *Pusher) putOff(now mono.Time, row *subscriber, result Result) {
 	if result.Outcome == Refused {
 		wait = max(wait, refusedPause)
 	}
-	row.notBefore, row.retryAt = now.Add(wait), now.Add(max(wait, firstPause, min(now.Sub(row.failedAt), longestPause)))
-	p.failed, p.retriesAt = append(p.failed, row), min(p.retriesAt, row.retryAt)
+	row.notBefore = now.Add(wait)
+	p.wait(row, now.Add(max(wait, firstPause, min(now.Sub(row.failedAt), longestPause))))
+}
+
+func (p *Pusher) wait(row *subscriber, until mono.Time) {
+	row.retryAt, p.failed, p.retriesAt = until, append(p.failed, row), min(p.retriesAt, until)
 }
 
 func (p *Pusher) retry(now mono.Time) {

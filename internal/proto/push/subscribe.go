@@ -46,7 +46,7 @@ func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func
 func parseRow(device wire.Key, encoded []byte) *subscriber {
 	r := wire.NewReader(encoded)
 	if s := readSubscription(&r); r.Err() == nil && s.Device == device {
-		return &subscriber{word: wordOf(s)}
+		return &subscriber{word: wordOf(s), known: known{heads: r.IDs(nil, MaxKnown)}}
 	}
 	return nil
 }
@@ -71,6 +71,7 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 		p.retire(now, row)
 	default:
 		p.take(now, row.Subscription, 0)
+		p.table.find(row.Device, row.Unit).known = known{row.known.heads, now.Add(knownWait)}
 	}
 	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(refusal, 0) })
 	p.save()

@@ -199,6 +199,9 @@ func (p *Pusher) postNext(now mono.Time) bool {
 		p.finish(row)
 		return false
 	}
+	if p.holdsBack(now, row, n) {
+		return false
+	}
 	to := row.word
 	row.posted = n.Index
 	p.sender.post(Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })

@@ -94,6 +94,7 @@ type subscriber struct {
 	present func() bool
 	// spokenFor is true for a row with no mark if its key's last visitor had a unit.
 	spokenFor bool
+	known     known
 	debt
 }
 

@@ -36,16 +36,24 @@ const (
 type subscription struct {
 	*push.Subscription
 	manner Manner
+	known  []wire.ID
 	// acceptedAt is since when two keepers have it, or mono.Never.
 	acceptedAt mono.Time
 }
 
 // Subscribe returns the errand for a subscription. It changes the serial if a keeper names another.
-func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription, manner Manner) *Errand {
+// Nothing under the known heads is pushed.
+func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription, manner Manner, known ...wire.ID) *Errand {
 	if manner >= Amending {
 		config.Outside, config.Secret = config.channelID(), wire.Secret{}
 	}
-	return newErrand(now, config, list, &subscription{s, manner, mono.Never})
+	return newErrand(now, config, list, &subscription{s, manner, known, mono.Never})
+}
+
+// Known returns the highest heads of the member's log.
+func (v *Visitor) Known() []wire.ID {
+	heads := v.member.Heads()
+	return slices.Clone(heads[max(0, len(heads)-push.MaxKnown):])
 }
 
 // Stuck reports whether the keepers do not take a subscription for now.
@@ -55,7 +63,7 @@ func (s *subscription) request(int) (kind, []byte) {
 	if s.manner >= Amending {
 		return kindAmend, s.Append(nil)
 	}
-	return kindSubscribe, s.Append(nil)
+	return kindSubscribe, wire.AppendIDs(s.Append(nil), s.known)
 }
 
 func (s *subscription) read(_ int, answer *wire.Reader) progress {

@@ -1,0 +1,42 @@
+package push
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// After an attach, old history arrives at the keepers like news. So a device's first subscription names the heads that it has,
+// and a message that may lie under those waits until the keeper can tell.
+
+const (
+	// MaxKnown is how many heads it may name.
+	MaxKnown = 8
+	// A push waits for up to knownWait after the subscription, and is looked at every knownCheck.
+	knownWait, knownCheck = 20 * time.Second, 250 * time.Millisecond
+)
+
+// known is what a device had when it subscribed.
+type known struct {
+	heads []wire.ID // ascending
+	until mono.Time
+}
+
+// holdsBack reports whether a subscriber may have a notice's message. It has then been put back, or owed nothing.
+func (p *Pusher) holdsBack(now mono.Time, row *subscriber, n *notice) bool {
+	heads := row.known.heads
+	switch {
+	case len(heads) == 0 || n.Message.ID.Height > heads[len(heads)-1].Height:
+	case !slices.ContainsFunc(p.channel.Heads(), func(id wire.ID) bool { return !slices.Contains(heads, id) }):
+		row.settle(p.channel.End())
+		p.finish(row)
+		return true
+	case now < row.known.until && slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
+		p.wait(row, now.Add(knownCheck))
+		p.wake(now)
+		return true
+	}
+	return false
+}
