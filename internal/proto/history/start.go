@@ -26,8 +26,8 @@ const (
 	startRetry = time.Second
 	// busyMeeting is how long a member that is itself behind leaves a newcomer to find a better source.
 	busyMeeting = 6 * time.Second
-	// promptMeeting is how soon after the join a meeting stands in for it, with a neighbour that cannot look back.
-	promptMeeting = 2 * time.Second
+	// promptMeeting is how soon after the join RecentIDs still reach back to it, for a neighbour that cannot look back itself.
+	promptMeeting = 1500 * time.Millisecond
 	// RecentIDs is how many of the last IDs travel with a cut: about two seconds of the busiest channel.
 	RecentIDs = 512
 	// MaxSideHeads is how many heads of the skipped history travel with it. They must leave room in an answer's page.
@@ -68,9 +68,10 @@ func (h *History) ChooseStart(now mono.Time) {
 	}
 }
 
+func undated(p *mesh.Peer) bool { return !p.Dialect().Has(link.DatedCuts) }
+
 // fetchStart asks a neighbour for its cut. If none can say what it had at the join, the member skips nothing.
 func (h *History) fetchStart(now mono.Time, peers []*mesh.Peer) {
-	undated := func(p *mesh.Peer) bool { return !p.Dialect().Has(link.DatedCuts) }
 	if h.member.SinceJoining() > promptMeeting {
 		peers = slices.DeleteFunc(slices.Clone(peers), undated)
 	}
@@ -97,13 +98,18 @@ func (h *History) floors() (tops []uint64) {
 }
 
 // fetchedStart takes the end of the download. Past is nil if it failed.
-func (h *History) fetchedStart(now mono.Time, past *Past) {
+func (h *History) fetchedStart(now mono.Time, past *Past, undated bool) {
 	switch {
 	case past == nil:
 		h.failures, h.startAt, h.StartFailed = h.failures+1, now, true
 	case len(past.Recent) == 0 && past.Cut.Top() == 0:
 		h.blanks, h.startAt = h.blanks+1, now
 	default:
+		if undated {
+			for _, id := range past.Recent {
+				h.ceiling = min(h.ceiling, id.Height-1)
+			}
+		}
 		h.startFrom(now, past)
 	}
 }

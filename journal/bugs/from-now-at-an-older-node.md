@@ -1,0 +1,8 @@
+# A start borrowed from an older node skipped the first moments after the join
+
+- **Found by** a model acting as tester, at 00d65edb (`cases/upgrade/format5_from_now_skips_first_seconds.py`).
+- **How it showed** (real). The joiner had no signal for half a second, and then met a node of bd7c819. It lacked 9 of the 10 messages written meanwhile.
+- **Cause.** Such a node can only give its cut at the meeting, which stood in for the join if it came within 2 s.
+- **Fix.** The start lies under the 512 latest IDs that come with that cut, which reach back over 1.5 s at the peak rate. A later meeting skips nothing, as before.
+- **Test.** Seen to fail before: `TestAStartFromAnOlderNodeLeavesOutItsLatestMessages`.
+- **Cost,** by the code. Beside older nodes, a member from now gets about 512 older messages.
