@@ -1,0 +1,8 @@
+# A leaver handed the last copy to a member with a disk budget
+
+- **Found by** a model acting as tester, at 00d65edb (`cases/bugs/heir_with_budget_trims_last_copy.py`).
+- **How it showed** (real). The heir's budget trimmed a confirmed message, and a member that had been away never got it.
+- **Cause.** [An heir names its limits](heir-trims-last-copy.md), but left out its node's budget.
+- **Fix.** It names the budget as a byte limit. A channel's share may be less, but any budget is tighter than none.
+- **Test.** Seen to fail before: `TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway`.
+- **Cost,** by the code. A leaver with no limit waits for absent members if all its neighbours have budgets.
