@@ -20,6 +20,9 @@ import (
 // outlasts the link to a neighbour that has vanished.
 const catchUpWait, longCatchUpWait = 4 * time.Second, 15 * time.Second
 
+// membersWait is how long it first gives the members of a channel with keepers, who may hold what is confirmed and not kept.
+const membersWait = 2500 * time.Millisecond
+
 // doubtPoll is how often it then looks whether a doubt remains.
 const doubtPoll = 200 * time.Millisecond
 
@@ -85,6 +88,13 @@ func (m *moderator) CatchUp(joins bool) error {
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, wait)
 	defer cancel()
+	_ = c.with(func(now mono.Time) error {
+		c.inner.Stay(now)
+		return nil
+	})
+	if c.hasKeepers() {
+		c.askMembers(ctx, min(membersWait, wait/3))
+	}
 	impatience := time.AfterFunc(catchUpWait, func() {
 		defer cancel()
 		for status := range c.Watch(ctx) {
@@ -101,13 +111,27 @@ func (m *moderator) CatchUp(joins bool) error {
 	return nil
 }
 
+// askMembers waits a while for a link to one, and then for what the neighbours have. All may be asleep, so it cannot fail.
+func (c *Channel) askMembers(ctx context.Context, wait time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for s := range c.Watch(ctx) {
+		if slices.ContainsFunc(s.Neighbours, func(n Neighbour) bool {
+			return !slices.ContainsFunc(s.Fleet.Keepers[:], func(k FleetKeeper) bool { return k.Key == n.Key })
+		}) {
+			break
+		}
+	}
+	ticket, err := c.beginSync()
+	answered := func(inner *engine.Channel) bool { return inner.NeighboursAnswered(ticket) }
+	for err == nil && ctx.Err() == nil && !query(c, answered) {
+		time.Sleep(leaverPoll)
+	}
+}
+
 // catchUp syncs, and returns why the node may still be behind when ctx ends, or "". If the channel has keepers they must
 // end the Sync, since the neighbours may all lack a kept message.
 func (c *Channel) catchUp(ctx context.Context, joins bool) string {
-	_ = c.with(func(now mono.Time) error {
-		c.inner.Stay(now)
-		return nil
-	})
 	basis, err := ByNeighbours, error(nil)
 	if !c.hasKeepers() {
 		basis, err = c.SyncBy(ctx, ByNeighbours)
