@@ -50,6 +50,9 @@ func (q Inquiry) Seal(fleet wire.Key, entropy io.Reader) ([]byte, error) {
 
 // OpenInquiry reports false for a packet that is not of that fleet.
 func OpenInquiry(fleet wire.Key, packet []byte) (q Inquiry, ok bool) {
+	if !IsInquiry(packet) {
+		return q, false
+	}
 	plain, err := inquiryCipher(fleet).Open(nil, packet[1:inquiryHeader], packet[inquiryHeader:], nil)
 	r := wire.NewReader(plain)
 	q.List = r.Uint64()

@@ -146,14 +146,21 @@ func (c *Conn) read(ctx context.Context, h Handler) error {
 			h.Text(message.String())
 			continue
 		}
-		for r := wire.NewReader(message.Bytes()); r.Len() > 0; {
-			addr, packet := r.Addr(), r.Bytes(r.Count(MaxPacket))
-			if r.Err() != nil {
-				return fmt.Errorf("a message of packets: %w", r.Err())
-			}
-			h.Packet(addr, packet)
+		if err := eachPacket(message.Bytes(), h.Packet); err != nil {
+			return err
 		}
 	}
+}
+
+func eachPacket(message []byte, take func(netip.AddrPort, []byte)) error {
+	for r := wire.NewReader(message); r.Len() > 0; {
+		addr, packet := r.Addr(), r.Bytes(r.Count(MaxPacket))
+		if r.Err() != nil {
+			return fmt.Errorf("a message of packets: %w", r.Err())
+		}
+		take(addr, packet)
+	}
+	return nil
 }
 
 // Ping reports whether the other end answers before the stream or ctx ends.
