@@ -33,6 +33,9 @@ type Reserve interface {
 	Lend(work func() error) error
 }
 
+// Reserve returns the one that the store was opened with, or nil.
+func (s *Store) Reserve() Reserve { return s.options.Reserve }
+
 // holdRoom fails if the disk is too full to seal a segment and trim it.
 func (s *Store) holdRoom() error {
 	if s.options.Reserve == nil {

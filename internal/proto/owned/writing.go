@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/commits"
@@ -137,6 +138,9 @@ func (g *Guard) planWrite() *commits.Task {
 	run := func() (err error) {
 		size, err = w.Save(g.config.FS, g.config.Channel)
 		return err
+	}
+	if save, reserve := run, g.config.Store.Reserve(); w.Change != nil { // spam may be what has filled the disk
+		run = func() error { return folder.Borrowing(reserve, save) }
 	}
 	return &commits.Task{Run: run, Finish: func(err error) {
 		g.member.Touch()
