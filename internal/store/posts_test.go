@@ -15,6 +15,7 @@ import (
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/past"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // try returns a new message of the post with that number.
@@ -93,6 +94,32 @@ func TestRepeatIsFoundThroughoutTheWindow(t *testing.T) {
 	p.expect(first, false)
 }
 
+// An author with a limit forgets a key after 10,000 more, which in a quiet channel are as many heights.
+func TestRepeatIsFoundAmongTheLastPostsHoweverLow(t *testing.T) {
+	p := newPoster(t)
+	p.post(1)
+	p.post(2)
+	p.fill(past.ReachedPosts/50 - 1)
+	p.expect(p.post(1), true)
+	p.fill(past.ReachedPosts / 50)
+	e, err := p.Entry(p.post(2).ID)
+	must(t, err)
+	unmet.Bound(t, e.Repeat, "after %d further posts a retry is a repeat: %v", 2*past.ReachedPosts, e.Repeat)
+}
+
+func TestRetryOfAPostThatASmallBudgetHasForgotten(t *testing.T) {
+	const later = 6000
+	p := newPoster(t)
+	p.post(1)
+	for range later / 50 {
+		p.fill(1)
+		must(t, errors.Join(p.Retain(Limits{Bytes: 50_000, Beside: 100_000, UpTo: p.End().Index}), p.Flush()))
+	}
+	e, err := p.Entry(p.post(1).ID)
+	must(t, err)
+	unmet.Bound(t, e.Repeat, "after %d further posts a retry is a repeat: %v", later, e.Repeat)
+}
+
 // A retry from an old copy is low, and so is a first try that comes late.
 func TestLowTriesAreFoundAfterAnyTime(t *testing.T) {
 	p := newPoster(t)
@@ -101,7 +128,7 @@ func TestLowTriesAreFoundAfterAnyTime(t *testing.T) {
 	p.post(2)
 	p.fill(postWindow/50 + 30)
 	p.expect(p.add(p.try(1, first.ID)), true)
-	p.expect(p.post(2), false) // the stated limit
+	p.expect(p.post(2), true)
 	late := p.add(p.try(3, first.ID))
 	p.fill(30)
 	p.expect(late, false)
