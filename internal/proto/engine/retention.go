@@ -60,8 +60,12 @@ func (c *Channel) trim() {
 	if t.awaited {
 		hold.UpTo = min(hold.UpTo, t.awaitedEnd)
 	}
+	grace := c.history.Grace(c.settings.RetainAge)
+	if grace > 0 {
+		c.planUpkeep(history.ReadingTime)
+	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.node.budget.LogLimit(c.store, c.settings.RetainBytes, c.owned.Bytes()), Age: c.settings.RetainAge,
+		Bytes: c.node.budget.LogLimit(c.store, c.settings.RetainBytes, c.owned.Bytes()), Age: max(c.settings.RetainAge, c.settings.RetainAge+grace),
 		UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
 	}))
 	c.proveLog()
