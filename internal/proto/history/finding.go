@@ -47,7 +47,7 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 	}
 	if !q.answered(now, q.endsAt(), patience, peers) {
 		// If no member is past the ID, those on the way to its holder need it too, and will pass it on.
-		f.Hindered = f.Refused || f.Claimed && !q.direct() && q.flags&(frame.SearchForgot|frame.SearchUnsure) != 0
+		f.Hindered = f.Refused || f.Claimed && !q.direct() && q.bygone()
 		return f
 	}
 	f.Hindered = slices.ContainsFunc(peers, func(p *mesh.Peer) bool {
@@ -64,6 +64,9 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 	}
 	return f
 }
+
+// bygone reports whether some member is past the ID, and so would not fetch it for itself.
+func (q *search) bygone() bool { return q.flags&(frame.SearchForgot|frame.SearchUnsure) != 0 }
 
 func (q *search) remote(now mono.Time) bool {
 	return q.until > now && q.lead == nil && !q.held && now.Sub(q.unclaimedAt) >= nearby
@@ -120,7 +123,7 @@ func (h *History) Bygone(id wire.ID) bool {
 
 // Towards returns the neighbour on the way to a holder of id, if another member has searched for that for a while. Otherwise it returns nil.
 func (h *History) Towards(now mono.Time, id wire.ID) *mesh.Peer {
-	if q := h.searcher.byID[id]; q != nil && !q.own && now.Sub(q.since) >= ferryAfter {
+	if q := h.searcher.byID[id]; q != nil && !q.own && q.bygone() && now.Sub(q.since) >= ferryAfter {
 		return q.via
 	}
 	return nil
