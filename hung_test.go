@@ -17,6 +17,7 @@ import (
 	"kestrel.example/skein/internal/rig"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // stalling is a disk on which appends to an outbox wait while stall is locked.
@@ -144,6 +145,18 @@ func TestStatusNamesTheDiskWhileItStallsTheNode(t *testing.T) {
 	resume()
 	Eventually(t, "the end of the stall", func() bool { return node.Status().DiskError == "" && c.Status().DiskError == "" })
 	Must(c.Send(Context(t), "", []byte("after")))
+}
+
+func TestLookupThatHangsBesideAnotherChannel(t *testing.T) {
+	t.Parallel()
+	d, node, c, first := onHangingDisk(t)
+	other := Must(node.Create("other"))
+	const hang = 3 * time.Second
+	time.AfterFunc(hang, d.during(t, func() { _, _ = c.Message(first) }))
+	began := time.Now()
+	Must(other.Send(Context(t), "", []byte("hello")))
+	took := time.Since(began)
+	unmet.Bound(t, took < hang/2, "while a read hangs for %v, a send in another channel takes %v", hang, took)
 }
 
 func TestPageThatHangsHoldsUpNothingElse(t *testing.T) {

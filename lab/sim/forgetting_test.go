@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )
@@ -172,4 +173,5 @@ func TestMessageThatCannotBeToldFromTrimmedHistoryIsListed(t *testing.T) {
 	bob.losePower()
 	bob.restart()
 	s.expect(listed() && !bob.has(forgotten) && bob.status().Skipped == 0, "he does so for good, and claims no loss")
+	unmet.Bound(t, bob.has(forgotten), "his app gets it: %v", bob.has(forgotten))
 }
