@@ -5,4 +5,4 @@
 - **Cause.** Keepers get only the link secret. The salt that would prove the owner would also give them the key to the text.
 - **Fix.** A keeper refuses a ticket whose owner is not the one that it has. So the moderator is told, and that fleet gets no Grant and no message.
 - **Tests.** `TestKeepersThatWereToldAnotherOwnerGetNoRole` fails without the fix.
-- **Cost.** A member with a changed client and a valid pass can still keep a channel off one fleet, by getting there first. The same test marks that as expected to fail. Ending it takes a channel ID that commits to the owner in the open, which is a new format. Keepers that run bd7c819 do not refuse.
+- **Cost.** A member with a changed client and a valid pass can still keep a channel off one fleet, by getting there first. The same test marks that as expected to fail. Ending it [takes a new format](../what-keepers-cannot-do.md#a-changed-client-names-a-false-owner). Keepers that run bd7c819 do not refuse.

@@ -1,7 +1,10 @@
-# An invite leads nowhere once its seats have moved (open)
+# An invite led nowhere once its seats had moved
 
 - **Found by** a model acting as tester, at bd7c819 (`cases/bugs/invite_dies_when_seats_move.py`).
 - **How it showed** (real). After `add` and `drain` had moved a channel's three seats, a newcomer got nothing, though the keepers in its invite were listed and running.
-- **Cause.** By reading: the newcomer dials them as members, and a keeper that has let the channel go has no secret to answer with. Asking for the list takes the fleet's key, which the invite lacks.
-- **Fix.** None has been tried.
-- **Test.** The case, which is expected to fail.
+- **Cause.** The newcomer dialled them only as members, and a keeper that has let the channel go has no secret to answer with.
+- **Fix.** A newcomer that has found nobody for 3 s asks them for their list, and dials the channel's present seats. We had thought that this takes the fleet's key, but a keeper's own will do, and the invite has that.
+- **Rejected,** by argument. Storing that list would let an old invite spread a fleet that the channel has left.
+- **Test.** `TestAnInviteLeadsOnFromKeepersThatHaveLostTheirSeats` fails without the fix.
+- **Cost.** Three calls at ever longer pauses, while a newcomer is alone.
+- **Left.** See [what keepers cannot do](../what-keepers-cannot-do.md).

@@ -113,7 +113,9 @@ func (c *Channel) meetKeepers() {
 }
 
 // dialKeepers makes them known to the mesh. They dial no phones, and may be the only members that are awake.
-func (c *Channel) dialKeepers() { c.group.AddSeeds(c.now(), mesh.Seeds{Members: c.keeperAddrs()}) }
+func (c *Channel) dialKeepers() { (*services)(c).Dial(c.keeperAddrs()...) }
+
+func (s *services) Dial(to ...netip.AddrPort) { s.group.AddSeeds(s.Now(), mesh.Seeds{Members: to}) }
 
 func (c *Channel) keeperAddrs() (addrs []netip.AddrPort) {
 	if list := c.Fleet(); list != nil {

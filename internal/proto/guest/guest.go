@@ -5,6 +5,7 @@ package guest
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -46,6 +47,8 @@ type Member interface {
 	Visitor() *visit.Visitor
 	UseFleet(*fleet.List)
 	DropFleet()
+	// Dial makes the addresses of some members known to the mesh.
+	Dial(...netip.AddrPort)
 	// StatusChanged tells the app.
 	StatusChanged()
 	// AfterCommit calls done, which is the app's, once the settings are on disk.
@@ -80,6 +83,7 @@ type Guest struct {
 	subscription subscription
 	kept         kept
 	notice       notice
+	asking       asking
 	// pressing is what the records' exchange was last told. At settlesAt, unless that is 0, one holder of the owed records is enough.
 	pressing  bool
 	settlesAt mono.Time
@@ -113,7 +117,7 @@ func (g *Guest) stop(e *errand) {
 
 // Deadline returns when one of the three ticks is next due.
 func (g *Guest) Deadline() mono.Time {
-	due := min(g.owedDeadline(), g.noticeDeadline())
+	due := min(g.owedDeadline(), g.noticeDeadline(), g.askingDeadline())
 	if g.member.Visitor() != nil { // the other two are ticked only then
 		due = min(due, g.subscriptionDeadline(), g.storeKeptAt())
 	}
@@ -133,6 +137,7 @@ func (g *Guest) TickErrands() {
 	}
 	g.tickOwed()
 	g.tickNotice()
+	g.tickAsking()
 }
 
 // FleetReplaced forgets what the last fleet has kept, and has the next one given the subscription.
@@ -147,6 +152,7 @@ func (g *Guest) FleetReplaced() {
 func (g *Guest) Close() {
 	g.closed = true
 	g.stopNotice()
+	g.stopAsking()
 	if g.stopListing(); g.member.Visitor() != nil {
 		g.member.Visitor().Sleep(g.member.Now())
 	}

@@ -1,0 +1,68 @@
+package guest
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// The keepers that an invite names may have handed the channel on. A newcomer that finds nobody asks them for their list, and
+// dials those who have the seats now. It takes the fleet only from a neighbour, since the channel may have another by now.
+
+// firstAsking is how long it tries without that. It asks again ever more rarely, down to rarestAsking.
+const firstAsking, rarestAsking = 3 * time.Second, 5 * time.Minute
+
+// asking is the state of that. It is zero while the member has no need to.
+type asking struct {
+	at    mono.Time
+	pause time.Duration
+	calls []*session.Call
+}
+
+func (g *Guest) findsNobody() bool {
+	return g.list == nil && !g.closed && len(g.config.Settings.Keepers) > 0 && g.member.Awake() && len(g.member.Peers()) == 0
+}
+
+func (g *Guest) askingDeadline() mono.Time {
+	switch begun := g.asking.pause > 0; {
+	case begun != g.findsNobody():
+		return g.member.Now()
+	case begun:
+		return g.asking.at
+	}
+	return mono.Never
+}
+
+func (g *Guest) tickAsking() {
+	switch now, pause := g.member.Now(), min(2*g.asking.pause, rarestAsking); {
+	case !g.findsNobody():
+		g.stopAsking()
+	case pause == 0:
+		g.asking = asking{at: now.Add(firstAsking), pause: firstAsking}
+	case g.asking.at <= now:
+		g.stopAsking()
+		g.asking = asking{at: now.Add(pause), pause: pause}
+		for _, k := range g.config.Settings.Keepers {
+			g.asking.calls = append(g.asking.calls, visit.FetchList(now, g.member.Calls().Sessions, k, g.dialSeats))
+		}
+	}
+}
+
+func (g *Guest) dialSeats(_ mono.Time, list *fleet.List) {
+	if list == nil {
+		return
+	}
+	for _, k := range list.Seats(g.config.Channel) {
+		g.member.Dial(k.Addr)
+	}
+}
+
+func (g *Guest) stopAsking() {
+	for _, call := range g.asking.calls {
+		g.member.Calls().Sessions.Cancel(call)
+	}
+	g.asking = asking{}
+}
