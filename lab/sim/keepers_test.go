@@ -39,9 +39,21 @@ func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 		572944:   "a second device is copied with open sends, which the first then loses and repeats",
 		105526:   "a member from now inherits a late mark with its start",
 		91000501: "a bundle that is to be deposited can be read once, but not twice",
+		45170665: "only keepers have a backlog as the run ends",
 		400122:   "there is no introducer, and every keeper that the pass names is replaced",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
+			t.Errorf("%s: %.300v", story, err)
+		}
+	}
+}
+
+func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[int64]string{
+		40146: "a keeper is replaced once the fleet's Grant is void",
+	} {
+		if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %.300v", story, err)
 		}
 	}
