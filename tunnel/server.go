@@ -58,6 +58,8 @@ type Server struct {
 	mu        sync.Mutex // guards all below
 	stats     Stats
 	byNetwork map[netip.Prefix]uint
+	// balancers holds the latest private addresses that have brought a request for a public host.
+	balancers []netip.Addr
 }
 
 // NewServer returns a server with no tunnels.
@@ -81,7 +83,7 @@ func (s *Server) Stats() Stats {
 // ServeHTTP runs one member's tunnel.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	member := clientOf(r)
-	hidden := hosts.ScopeOf(member) < hosts.Global && !forwardedFor(r).IsValid() && !dialledPrivately(r, member)
+	hidden := hosts.ScopeOf(member) < hosts.Global && !forwardedFor(r).IsValid() && s.isBalancer(member, !dialledPrivately(r, member))
 	leave, err := s.admit(member, hidden)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusTooManyRequests)
@@ -130,6 +132,20 @@ func dialledPrivately(r *http.Request, peer netip.Addr) bool {
 	defer cancel()
 	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", (&url.URL{Host: r.Host}).Hostname()) // a failure gives none
 	return namesPrivateHost(ips, peer, udp.OwnAddrs)
+}
+
+// maxBalancers bounds those that a server remembers.
+const maxBalancers = 1024
+
+// isBalancer reports whether this request or an earlier one has shown a peer to be one. A client may name any host.
+func (s *Server) isBalancer(peer netip.Addr, shown bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	known := slices.Contains(s.balancers, peer)
+	if shown && !known {
+		s.balancers = append(s.balancers[max(0, len(s.balancers)+1-maxBalancers):], peer)
+	}
+	return shown || known
 }
 
 // namesPrivateHost judges a host's addresses. A name that has none, or only loopback by a hosts file, stands for the machine's own.

@@ -139,6 +139,8 @@ func TestAMemberBehindABalancerReachesNoPrivateAddress(t *testing.T) {
 	sendBy("198.51.100.1")
 	sendBy("198.51.100.1")
 	Eventually(t, "two barred packets", func() bool { return server.Stats().Barred >= 2 })
+	sendBy("127.0.0.1")
+	Eventually(t, "the balancer to be known for one", func() bool { return server.Stats().Barred >= 3 })
 }
 
 func TestANameForLoopbackStandsForTheMachine(t *testing.T) {

@@ -8,3 +8,6 @@
 - **Cost.** A changed client behind a balancer can still name a private host, which that test marks as expected to fail. Barring private addresses for all would end tunnels within private networks.
 - **A fault of the first fix,** found by a model acting as tester. A private server whose hosts file had its name at loopback took all its members for outsiders, and its tunnels reached nobody (real).
   Such a name now stands for the machine's own addresses, as `TestANameThatShowsNothingIsAsPrivateAsTheMachine` checks. So a balancer still goes unnoticed in front of such a server, if that has no public address.
+- **A second attempt** at the changed client. The server now remembers an address that has brought a request for a public host, and takes it for a balancer from then on. The same test fails without that.
+  A client that comes before any honest one sends the very bytes of a member inside the network, so no rule can tell the two apart. It gets a dozen datagrams through, whose bytes it cannot choose, unless a Skein node answers.
+  Telling them apart takes a setting by the operator, with a default that would end the private tunnels that work today.
