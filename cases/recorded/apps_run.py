@@ -316,8 +316,8 @@ class App(Machine):
             sleep(span / 3), self.start()
         elif kind in ("leave", "discard"):
             self.inside = False
-            if "unlisted" in MODE:  # the first invite's keepers may all have been replaced
-                self.run.invite = self.invite()
+            if "unlisted" in MODE and self.run.invited and self.run.invited.isdisjoint(self.run.keepers):  # nothing runs where the invite leads
+                self.run.invited, self.run.invite = set(self.run.keepers), self.invite()
             self.ok("DELETE", "?discard=true" * (kind == "discard"))
             self.forget(len(self.drafts) - 10 if kind == "leave" else len(self.drafts) - 60), sleep(span)
             if "fromnow" in MODE:
@@ -634,7 +634,8 @@ def case(net: Net) -> tuple[bool, str]:
     apps[0].create(name=NAME, introducers=[introducer.at4] * ("unlisted" not in MODE), **apps[0].options, **owner)
     if fleet and "unlisted" in MODE:
         apps[0].ok("PUT", "/fleet", {"fleet": fleet.text}, timeout=40)
-    run.invite, run.most = apps[0].invite(), len(apps) + 3
+    run.keepers = fleet.keepers if fleet else []
+    run.invite, run.invited, run.most = apps[0].invite(), set(run.keepers), len(apps) + 3
     for app in apps:
         app.enter()
     until(lambda: all(a.status()["neighbours"] for a in apps), 30, 1)
