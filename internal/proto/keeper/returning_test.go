@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/seat"
 )
 
 // absences are the ways in which a keeper can be away. Each returns what brings it back.
@@ -192,7 +193,7 @@ func TestAKeeperThatCannotStoreTheListIsFenced(t *testing.T) {
 	ann.keep("hello")
 }
 
-func TestStuckKeepersServeWhatTheyHave(t *testing.T) {
+func TestStuckKeepersServeAnOwnedChannelOnceTheLossIsAccepted(t *testing.T) {
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	id := w.mod.keep("news")
@@ -201,6 +202,13 @@ func TestStuckKeepersServeWhatTheyHave(t *testing.T) {
 	w.keepers[0].start()
 	w.keepers[1].wipe()
 	w.keepers[2].wipe()
+	w.run(5 * time.Second)
+	for _, k := range w.keepers {
+		if c := k.Channel(bob.ID()); c != nil && c.Hosted().Serves(bob.phone.Key()) {
+			t.Error("a keeper serves although a ban may have been lost")
+		}
+		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+	}
 	bob.phone.Wake(w.now)
 	w.within(10*time.Second, "the message", func() bool { return bob.Had(id) })
 }
