@@ -17,8 +17,8 @@ A suspended machine's monotonic clock stands still, so a jump of the wall clock 
 - **Trimming waits for the list alone,** and not for the debts. A full keeper can pay those only after it has trimmed.
 - **Open channels are still served.** They have no bans.
 - **A barred channel leaves the mesh.** A link that stays up and silent would hold up the phone's `Sync`.
-- **A stuck keeper serves.** A drawn seed wiped all three, and I barred stuck shards. In 2 of the next 600 seeds, members gave up messages that those keepers held.
-  The bar only put a lost ban off until `accept-loss`, so I took it out.
+- **A stuck keeper does not serve.** A drawn seed wiped all three, and I barred stuck shards. In 2 of the next 600 seeds, members gave up messages that those keepers held.
+  The bar only put a lost ban off until `accept-loss`, so I took it out. It is [back](bugs/stuck-keeper-serves-banned.md), since that decision is the operator's.
 
 ## A rollback beside a lost folder
 

@@ -49,6 +49,7 @@ type keeper struct {
 	seats *Seats // nil while it is down
 	disk
 	released []wire.ChannelID
+	saveErr  error
 }
 
 type disk struct {
@@ -142,8 +143,10 @@ func (k *keeper) Call(to fleet.Keeper, request []byte, done func(mono.Time, []by
 
 func (k *keeper) Save(r Record, done func(mono.Time, error)) {
 	k.later(k, func() {
-		k.record = r
-		done(k.w.now, nil)
+		if k.saveErr == nil {
+			k.record = r
+		}
+		done(k.w.now, k.saveErr)
 	})
 }
 

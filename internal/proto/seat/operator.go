@@ -19,7 +19,7 @@ const lossesKept = 16
 type Status struct {
 	// List is the number of its list.
 	List uint64 `json:"list"`
-	// Unconfirmed is true until another keeper has shown the same list. It may then have more seats than it knows of.
+	// Unconfirmed is true unless another keeper has shown the same list within 5 s. It may then have more seats than it knows of.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Seats counts its shards. It counts in those that are Ready, and is copying in those that are Filling. It is
 	// Waiting for a sibling's answer in some, and Stuck in those of which two disks may be lost.
@@ -122,6 +122,10 @@ func (s *Seats) acceptLoss(now mono.Time) {
 	}
 	for i := range fleet.Shard(fleet.Shards) {
 		sh := &s.shards[i]
+		heard := slices.DeleteFunc(slices.Clone(sh.sources), func(p *peer) bool { return s.silent(now, p) })
+		if len(heard) > 0 && len(heard) < len(sh.sources) {
+			sh.sources, lost = heard, lost|1<<i
+		}
 		if sh.stage != comparing || slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return !p.ended && !s.silent(now, p) }) {
 			continue
 		}
@@ -138,21 +142,27 @@ func (s *Seats) acceptLoss(now mono.Time) {
 
 // Status returns a snapshot.
 func (s *Seats) Status(now mono.Time) Status {
-	status := Status{List: s.list.Number, Unconfirmed: !s.confirmed, Losses: append([]Loss{}, s.record.Losses...), Silent: []string{}, Usage: s.host.Usage()}
+	status := Status{List: s.list.Number, Losses: append([]Loss{}, s.record.Losses...), Silent: []string{}, Usage: s.host.Usage()}
+	if status.DiskError == "" && s.saveErr != nil {
+		status.DiskError = s.saveErr.Error()
+	}
+	status.Unconfirmed = now > s.confirmedAt.Add(fenceAfter)
 	for i := range s.shards {
-		switch sh := &s.shards[i]; {
+		sh := &s.shards[i]
+		// Its own polls get answers even if nobody reaches it at its listed address.
+		switch counts := sh.stage == ready && sh.vouchedFor(now) && now <= s.polledAt.Add(fenceAfter); {
 		case sh.stage == unseated:
 			continue
-		case sh.stage == ready && sh.vouchedFor(now) && !sh.leans():
+		case counts && !sh.leans():
 			status.Ready++
-		case sh.stage == ready && sh.vouchedFor(now), sh.stage == filling:
+		case counts, sh.stage == filling:
 			status.Filling++
-		case sh.stage == comparing && len(sh.told()) == len(sh.siblings):
+		case sh.stuck():
 			status.Stuck++
 		default:
 			status.Waiting++
 		}
-		if status.Seats++; !s.whole(fleet.Shard(i), &s.shards[i]) {
+		if status.Seats++; !s.whole(fleet.Shard(i), sh) || s.stored[i] != sh.since {
 			status.Unfilled++
 		}
 	}

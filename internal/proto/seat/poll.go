@@ -119,7 +119,7 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	if from.Addr.IsValid() && from.Addr != p.Addr && q.generation.after(p.generation) {
 		return report{list: r.list}
 	}
-	p.heardAt = now
+	p.heardAt, s.polledAt = now, now
 	s.noteGaps(now)
 	s.hear(now, p, q.generation)
 	for _, other := range s.peers {
@@ -173,7 +173,7 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		return
 	}
 	s.noteGaps(now)
-	if s.confirmed = true; len(r.rumours) != len(s.peers) { // this keeper is not on the list
+	if s.confirmedAt = now; len(r.rumours) != len(s.peers) { // this keeper is not on the list
 		p.ready = r.ready
 		s.release()
 		return

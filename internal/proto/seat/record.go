@@ -46,6 +46,9 @@ type saving struct {
 	offered *fleet.List
 	saveAt  mono.Time
 	writing bool
+	// stored is the Whole that is on disk, and saveErr the result of the last write.
+	stored  [fleet.Shards]uint64
+	saveErr error
 }
 
 // Offer takes a list if it is a later one of the fleet. It takes effect only once it is on disk. Otherwise two restarts
@@ -66,10 +69,11 @@ func (s *Seats) saveDeadline() mono.Time {
 func (s *Seats) save() {
 	list := cmp.Or(s.offered, s.list)
 	s.record.List, s.saveAt, s.writing = list.Raw, mono.Never, true
-	s.host.Save(s.record, func(now mono.Time, err error) {
-		if s.writing = false; err != nil {
+	record := s.record
+	s.host.Save(record, func(now mono.Time, err error) {
+		if s.writing, s.saveErr = false, err; err != nil {
 			s.saveAt = now.Add(saveRetry)
-		} else if list != s.list {
+		} else if s.stored = record.Whole; list != s.list {
 			s.adopt(now, list)
 			s.host.Listed()
 		}

@@ -117,14 +117,15 @@ type Seats struct {
 	peers  []*peer
 	shards [fleet.Shards]shard
 	feed   feed
-	// confirmed is true once another keeper has had the same list.
-	confirmed bool
+	// confirmedAt is when another keeper has last shown the same list, and polledAt when one has last reached this one.
+	confirmedAt, polledAt mono.Time
 	saving
 }
 
 // New starts a keeper on the list of its record.
 func New(now mono.Time, host Host, random *rand.Rand, key wire.Key, list *fleet.List, record Record) *Seats {
-	s := &Seats{host: host, rand: random, self: &peer{Keeper: fleet.Keeper{Key: key}}, saving: saving{record: record, saveAt: mono.Never}}
+	s := &Seats{host: host, rand: random, self: &peer{Keeper: fleet.Keeper{Key: key}}, confirmedAt: mono.LongAgo}
+	s.saving = saving{record: record, stored: record.Whole, saveAt: mono.Never}
 	s.adopt(now, list)
 	s.renew(now)
 	return s
@@ -181,7 +182,7 @@ func (s *Seats) adopt(now mono.Time, list *fleet.List) {
 		known[p.Key] = p
 		s.readAgain(now, p)
 	}
-	s.list, s.peers = list, nil
+	s.list, s.peers, s.polledAt = list, nil, now
 	for _, k := range list.Keepers {
 		p := cmp.Or(known[k.Key], &peer{heardAt: now, readAt: mono.LongAgo, pollAt: now})
 		p.Keeper, p.seats, p.shared = k, 0, 0
@@ -294,6 +295,11 @@ func (sh *shard) told() (told []*peer) {
 		}
 	}
 	return told
+}
+
+// stuck reports whether both siblings have told all, and that is not enough.
+func (sh *shard) stuck() bool {
+	return sh.stage == comparing && sh.siblings[0].ended && sh.siblings[1].ended
 }
 
 func (s *Seats) fill(i fleet.Shard, sources []*peer) {

@@ -18,7 +18,7 @@ const lease = 4 * time.Second
 // Informed reports whether the keeper has all of a channel's annex that was kept up to a moment ago.
 func (s *Seats) Informed(now mono.Time, channel wire.ChannelID) bool {
 	sh := &s.shards[fleet.ShardOf(channel)]
-	if sh.stage == unseated {
+	if sh.stage == unseated || sh.stuck() {
 		return false
 	}
 	// What two keepers have and this one has never had, both siblings have.
