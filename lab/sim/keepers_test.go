@@ -51,7 +51,9 @@ func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		40146: "a keeper is replaced once the fleet's Grant is void",
+		700340: "keepers are stuck, and a ban has gone with their disks",
+		700489: "likewise, after changes of the list",
+		40146:  "a keeper is replaced once the fleet's Grant is void",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %.300v", story, err)

@@ -52,7 +52,7 @@ func (f *keeperFleet) holdings(room *keptRoom) (all []holding) {
 
 // reviewRecords follows each stride.
 func (f *keeperFleet) reviewRecords() error {
-	for i := 0; i < len(f.rooms) && !f.forfeit; i++ {
+	for i := range len(f.rooms) {
 		room := f.rooms[f.run.rooms[i].id]
 		all := f.holdings(room)
 		for j, h := range all {
@@ -70,7 +70,7 @@ func (f *keeperFleet) reviewRecords() error {
 }
 
 func (f *keeperFleet) compareRecords(room *keptRoom, a, b holding) error {
-	if !a.view.Agrees(b.view) {
+	if f.forfeit || !a.view.Agrees(b.view) {
 		return nil
 	}
 	for _, r := range room.records {
@@ -94,10 +94,7 @@ func (f *keeperFleet) compareRecords(room *keptRoom, a, b holding) error {
 
 // unheeded reports whether a keeper lacks a ban of a key, or a redaction, that it must heed by some time.
 func (h holding) unheeded(room *keptRoom, key wire.Key, by mono.Time) bool {
-	if h.fleet.twoLost && h.view == (fleet.View{}) { // the record may have gone with those disks
-		return false
-	}
-	return slices.ContainsFunc(room.records, func(r keptRecord) bool {
+	return !h.fleet.forfeit && slices.ContainsFunc(room.records, func(r keptRecord) bool {
 		concerns := r.Kind == record.Redact || r.Kind == record.Lower && (r.Subject == key || h.state.IsInvite(r.Subject))
 		return concerns && by.Sub(r.at) >= heedWithin && h.lacks(r)
 	})
@@ -121,7 +118,7 @@ func (f *keeperFleet) checkServed(room *keptRoom, h holding) error {
 
 // checkPush may run within a window.
 func (k *keeperHost) checkPush(room *keptRoom, phone int, m *wire.Message) error {
-	if room.moderated == nil || k.fleet.forfeit {
+	if room.moderated == nil {
 		return nil
 	}
 	h := holding{keeperHost: k, channel: k.node.Channel(room.id)}
