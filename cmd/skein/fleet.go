@@ -64,7 +64,7 @@ func (c *fleetPassCommand) Run() error {
 	}
 	pass, err := c.pass(admission)
 	if err == nil {
-		fmt.Println(pass)
+		_, err = fmt.Println(pass)
 	}
 	return err
 }

@@ -31,3 +31,12 @@ func TestAKeeperWhoseListNobodyHasConfirmedIsNotHealthy(t *testing.T) {
 		t.Errorf("%d %s", answer.Code, answer.Body)
 	}
 }
+
+func TestAKeeperWithABrokenChannelIsNotHealthy(t *testing.T) {
+	status := skein.KeeperStatus{Seats: 60, Ready: 60}
+	for status.Broken = range 2 {
+		if healthy(status) != (status.Broken == 0) {
+			t.Errorf("with %d broken channels it is healthy: %v", status.Broken, healthy(status))
+		}
+	}
+}

@@ -7,9 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
-	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -97,28 +95,4 @@ func InForce(own *fleet.List, reports []Report) *fleet.List {
 		}
 	}
 	return own
-}
-
-// CheckAccepted takes the answers to an accept-loss, and reports why it has not had its whole effect.
-func CheckAccepted(reports []Report) error {
-	if !slices.ContainsFunc(reports, Report.answered) {
-		return errSilence
-	}
-	for _, r := range reports {
-		missed := func(by Report) bool { return by.answered() && slices.Contains(by.Status.Silent, r.Key) }
-		seated := func(by Report) bool {
-			return by.answered() && slices.ContainsFunc(by.List.Keepers, func(k fleet.Keeper) bool {
-				return k.Key.String() == r.Key && by.List.Load()[by.List.Index(k.Key)] > 0
-			})
-		}
-		switch {
-		case r.answered() && r.Status.Stuck > 0:
-			return fmt.Errorf("the keeper at %v is still stuck in %d seats", r.Addr, r.Status.Stuck)
-		case r.broken():
-			return fmt.Errorf("the keeper at %v is still %s", r.Addr, Describe(r.Status))
-		case !r.answered() && slices.ContainsFunc(reports, seated) && !slices.ContainsFunc(reports, missed):
-			return fmt.Errorf("the keeper at %v has not answered, and no other has missed it for 5 s", r.Addr)
-		}
-	}
-	return nil
 }

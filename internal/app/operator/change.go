@@ -29,12 +29,20 @@ func (e *OutdatedError) Error() string {
 
 // CheckChange reports why the fleet should not go from one list to the next. Two keepers of a shard must show that the
 // present list is the latest. A keeper that is new at its address must run there, and where a seat moves, the two that
-// stay must be running and filled. No keeper goes while another may be copying from it.
+// stay must be running, filled and undamaged. No keeper goes while another may be copying from it.
 func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List) error {
-	reports, err := Ask(ctx, operator, next.Keepers, seat.StatusRequest())
-	if err != nil {
-		return err
+	for began := time.Now(); ; time.Sleep(askEvery) {
+		reports, err := Ask(ctx, operator, next.Keepers, seat.StatusRequest())
+		if err == nil {
+			err = checkChange(present, next, reports)
+		}
+		if !errors.Is(err, ErrRisky) || time.Since(began) >= patience { // a keeper that has just started needs a moment
+			return err
+		}
 	}
+}
+
+func checkChange(present, next *fleet.List, reports []Report) error {
 	if list := InForce(present, reports); list != present {
 		return &OutdatedError{list}
 	}
@@ -58,6 +66,8 @@ func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next
 			return fmt.Errorf("%w: the keeper at %v has another list %d", ErrRisky, r.Addr, present.Number)
 		case source && (!r.has(present) || r.Status.Unfilled > 0):
 			return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
+		case source && r.Status.Filling+r.Status.Stuck+r.Status.Broken > 0: // the one that goes may have the last sound copy
+			return fmt.Errorf("%w: the keeper at %v is %s", ErrRisky, r.Addr, Describe(r.Status))
 		}
 	}
 	if heardShards(next, reports) == 0 && !onlyMoves(present, next) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"net/netip"
 	"testing"
 
@@ -40,6 +41,39 @@ func TestAKeeperThatCannotStoreTheListCountsAsSilent(t *testing.T) {
 		reports[failed].Status.DiskError = "read-only file system"
 		if why := unsettled(f.list, next, reports); (why == "") != inEffect {
 			t.Errorf("with %d failed disks: %q", failed+1, why)
+		}
+	}
+}
+
+func TestNoSeatMovesWhileAKeeperThatStaysLacksSomething(t *testing.T) {
+	f := onPaper()
+	next := f.next(func(l *fleet.List) { Check(l.Drain(l.Keepers[0].Key)) })
+	Check(checkChange(f.list, next, sound(f.list)))
+	for name, spoil := range map[string]func(*seat.Status){
+		"damaged": func(s *seat.Status) { s.Broken = 1 },
+		"copying": func(s *seat.Status) { s.Filling = 1 },
+		"stuck":   func(s *seat.Status) { s.Stuck = 1 },
+	} {
+		reports := sound(f.list)
+		if spoil(reports[1].Status); !errors.Is(checkChange(f.list, next, reports), ErrRisky) {
+			t.Errorf("a keeper is drained beside one that is %s", name)
+		}
+	}
+}
+
+func TestAnAcceptLossThatLeavesAWaitHasFailed(t *testing.T) {
+	for name, spoil := range map[string]func(*seat.Status){
+		"waits":                       func(s *seat.Status) { s.Waiting = 1 },
+		"copies, and has missed none": func(s *seat.Status) { s.Filling, s.Silent = 1, nil },
+	} {
+		reports := sound(onPaper().list)
+		for _, r := range reports {
+			r.Status.Silent = []string{reports[0].Key}
+		}
+		reports[0].Status = nil
+		Check(CheckAccepted(reports))
+		if spoil(reports[1].Status); CheckAccepted(reports) == nil {
+			t.Errorf("it succeeds while a keeper %s", name)
 		}
 	}
 }
