@@ -301,3 +301,33 @@ func TestAnAuthorIsToldIfAQuotaKeepsItFromFillingAHole(t *testing.T) {
 	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 0 })
 	w.within(time.Minute, "the keeping", func() bool { return bob.Kept(id) })
 }
+
+func TestALowHeadThatKeepersHaveOnlyParkedIsNotTakenForGiven(t *testing.T) {
+	w := newWorld(t)
+	cat := w.attached(1)
+	w.run(time.Minute)
+	ann, hole := w.newNode(), wire.ID{Height: 50} // the keepers' logs will be whole only above it
+	sequel := wire.NewSolo(cat.ID(), w.newNode().key, wire.Nonce{1}, []wire.ID{hole}, []byte("sequel"))
+	for _, n := range append([]*node{cat.phone}, w.keepers...) {
+		n.Channel(cat.ID()).TakeFromSibling(wire.Key{}, [][]byte{sequel.Raw})
+	}
+	w.run(time.Minute)
+	cat.giveUp(hole)
+	cat.Sync(w.now)
+	w.within(time.Minute, "the passing", func() bool { return w.holders(1, sequel.ID) == 3 })
+	cat.phone.Sleep(w.now)
+	photo := wire.NewSolo(cat.ID(), ann.key, wire.Nonce{1}, nil, []byte("photo"))
+	caption := wire.NewSolo(cat.ID(), ann.key, wire.Nonce{2}, []wire.ID{photo.ID}, []byte("caption"))
+	w.run(time.Second)
+	cat.TakeFromSibling(wire.Key{}, [][]byte{photo.Raw, caption.Raw})
+	for _, k := range w.keepers {
+		k.Channel(cat.ID()).TakeFromSibling(wire.Key{}, [][]byte{caption.Raw})
+		k.Tick(w.now)
+	}
+	if w.run(time.Second); w.holders(1, photo.ID) > 0 {
+		t.Fatal("the photo has come by a link")
+	}
+	if cat.blink(); w.holders(1, photo.ID) < 3 || w.holders(1, caption.ID) < 3 {
+		t.Errorf("%d keepers have the photo, and %d the caption", w.holders(1, photo.ID), w.holders(1, caption.ID))
+	}
+}
