@@ -12,6 +12,8 @@ import (
 const (
 	// grace is how long news of a sibling's is left to come by itself. Authors give a message to all three keepers.
 	grace = 300 * time.Millisecond
+	// longLag is more than one fetch takes.
+	longLag = time.Second
 	// chaseEvery is how soon a debt is fetched again, and chasedAtOnce how many are after one poll.
 	chaseEvery, chasedAtOnce = 400 * time.Millisecond, 256
 	// A debt is asked for in polls shortTries times, for up to shortBytes. Nearly all are short, and a link for each would cost
@@ -37,7 +39,7 @@ type debt struct {
 	// bars is true if the keeper may not count for the channel until it has the heads.
 	bars    bool
 	chaseAt mono.Time
-	// overdue is true once these heads have had to be fetched.
+	// overdue is true once these heads have had to be fetched, or if those before them took over longLag.
 	overdue bool
 	// tries counts the answers to wants of these heads.
 	tries int
@@ -124,7 +126,8 @@ func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
 	}
 	p.unbar(d)
 	d.since, d.headsAt = d.headsAt, d.laterAt
-	if d.heads, d.chaseAt, d.overdue, d.tries = d.later, now.Add(grace), false, 0; s.lacks(d.channel, d.heads) {
+	d.overdue = d.overdue && now.Sub(d.since) > longLag
+	if d.heads, d.chaseAt, d.tries = d.later, now.Add(grace), 0; s.lacks(d.channel, d.heads) {
 		return false
 	}
 	delete(p.debts, d.channel)

@@ -62,3 +62,24 @@ func TestARollbackBesideALaggingKeeperAndARefillIsReported(t *testing.T) {
 		t.Errorf("the loss is hidden: %+v", b.seats.Status(w.now))
 	}
 }
+
+func TestAKeeperThatHasPaidOnlyAnOldDebtStillLags(t *testing.T) {
+	w, a, b, c := trio(t)
+	w.run(2 * time.Second)
+	w.stalled = true
+	for _, id := range []wire.ID{{Height: 2}, {Height: 3}} {
+		a.store(room, id)
+		b.store(room, id)
+		w.run(2 * time.Second)
+	}
+	b.disk = emptyDisk()
+	b.start()
+	w.run(2 * time.Second)
+	c.store(room, wire.ID{Height: 2})
+	w.run(2 * time.Second)
+	a.logs[room], w.stalled = []wire.ID{message}, false
+	a.start()
+	if w.run(3 * time.Second); a.counts(room) || b.counts(room) {
+		t.Error("a rollback beside a lost disk goes unreported")
+	}
+}
