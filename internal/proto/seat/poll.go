@@ -207,7 +207,9 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		s.noteTouch(now, sentAt, p)
 		s.advance(now)
 		s.coverAbsent(now, p)
-		s.release()
+		if s.release(); s.missedLoss() {
+			s.renew(now)
+		}
 	}
 }
 

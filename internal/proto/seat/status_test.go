@@ -81,3 +81,18 @@ func TestAStuckKeeperIsNotInformed(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeeperThatWasAwayWhileBothSiblingsLostTheirDisksIsStuck(t *testing.T) {
+	w, a, b, c := trio(t)
+	w.sever(a, c, true)
+	w.sever(b, c, true)
+	w.run(10 * time.Second)
+	for _, k := range []*keeper{a, b} {
+		k.disk = emptyDisk()
+		k.start()
+	}
+	clear(w.cut)
+	if w.run(3 * time.Second); c.seats.Informed(w.now, room) || c.seats.Status(w.now).Stuck == 0 {
+		t.Errorf("%+v", c.seats.Status(w.now))
+	}
+}

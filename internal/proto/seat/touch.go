@@ -102,3 +102,11 @@ func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
 		}
 	}
 }
+
+// missedLoss reports whether the keeper is ready in a shard in which it has lost touch, and both siblings their disks.
+func (s *Seats) missedLoss() bool {
+	return s.where(func(i fleet.Shard, sh *shard) bool {
+		a, b := sh.siblings[0], sh.siblings[1]
+		return sh.stage == ready && !sh.abreast && a.ended && b.ended && !(a.whole | b.whole).has(i)
+	}) != 0
+}
