@@ -52,6 +52,7 @@ func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
 		700340: "keepers are stuck, and a ban has gone with their disks",
+		701403: "only a stuck keeper has a message",
 		700489: "likewise, after changes of the list",
 		40146:  "a keeper is replaced once the fleet's Grant is void",
 	} {

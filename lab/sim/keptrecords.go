@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/lab/plan"
 )
 
 // A record is kept like a message: once two keepers have it on disk under one view. It then outlasts one lost folder at
@@ -60,6 +62,9 @@ func (f *keeperFleet) reviewRecords() error {
 				if err := f.compareRecords(room, h, other); err != nil {
 					return err
 				}
+			}
+			if h.view == (fleet.View{}) && h.inner.Status(h.mono()).Stuck > 0 {
+				room.withheldUntil[h.index] = f.run.now.Add(cmp.Or(f.run.chaos.FaultMemory, plan.FaultMemory))
 			}
 			if err := f.checkServed(room, h); err != nil {
 				return err
