@@ -69,7 +69,7 @@ func (v *Visitor) tickGiving(now mono.Time) {
 	for ; len(v.debtors) > 0; v.debtors = v.debtors[1:] {
 		first, d := v.debtors[0], v.deposit
 		gives := d != nil && !d.stuck && (len(v.surplus) > 0 || d.messages[0].ID.Height <= first.written)
-		if (gives || v.fill != nil && !v.fill.stuck) && now < first.until {
+		if (gives || v.fill != nil && !v.fill.stuck || v.deals(now)) && now < first.until {
 			v.tickBy(first.until)
 			return
 		}

@@ -61,12 +61,14 @@ func (d *Desk) holes() holes {
 }
 
 // look returns the fields of a look's answer.
-func (d *Desk) look(request *wire.Reader) []byte {
+func (d *Desk) look(now mono.Time, request *wire.Reader) []byte {
 	var known uint64
 	if request.Len() >= 8 {
 		known = request.Uint64()
 	}
-	summons, news := d.shelf.Summons().append(nil), d.holes().news(known)
+	s := d.shelf.Summons()
+	s.Loans = d.noticeOfLoans(now)
+	summons, news := s.append(nil), d.holes().news(known)
 	if summons == nil && news != nil {
 		summons = wire.AppendIDs([]byte{0}, nil) // no flags, and no holders
 	}

@@ -1,0 +1,82 @@
+package visit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/causal"
+)
+
+// wakeCold is a wake of a new process.
+func (n *node) wakeCold(length time.Duration) {
+	n.Graph = causal.New(n, wire.Direct{}, channel)
+	n.visitor = New(n.visitor.Config, n, n.w.list)
+	n.visitor.Wake(n.w.now)
+	n.look()
+	n.w.run(length, nil)
+	n.visitor.Sleep(n.w.now)
+	n.endpoint.HangUp(n.w.now)
+	n.w.run(20*time.Second, nil)
+}
+
+// refusedAuthor returns a phone with messages that the keepers refuse, and one without. Both sleep.
+func refusedAuthor(w *world, refusal fleet.Refusal, count, size int) (ann, bob *node) {
+	for _, k := range w.keepers {
+		k.full = refusal
+	}
+	ann, bob = w.phone(), w.phone()
+	ann.write(count, size)
+	ann.visitor.Sleep(w.now)
+	bob.visitor.Sleep(w.now)
+	return ann, bob
+}
+
+func TestRefusedMessagesReachAPhoneThatIsNeverAwakeWithTheirHolder(t *testing.T) {
+	for _, size := range []int{100, 8000} { // the second is more than a desk holds
+		w := newWorld(t, 1)
+		ann, bob := refusedAuthor(w, fleet.Full, 700, size)
+		for i := 0; i < 40 && len(bob.log) < len(ann.log); i++ {
+			ann.wakeCold(3 * time.Second)
+			bob.wakeCold(3 * time.Second)
+			if held := w.keepers[0].desk.loans.bytes; held > deskLoans {
+				t.Fatalf("a desk holds %d bytes", held)
+			}
+		}
+		if len(bob.log) != 700 || len(w.keepers[0].log) > 0 || len(ann.unkept) != 700 {
+			t.Errorf("of %d bytes each, Bob has %d, a keeper has logged %d, and %d are unkept", size, len(bob.log), len(w.keepers[0].log), len(ann.unkept))
+		}
+		if w.run(loanLife, nil); w.keepers[0].desk.loans.bytes > 0 || w.keepers[0].desk.noticeOfLoans(w.now) {
+			t.Error("the loans outlast their life")
+		}
+	}
+}
+
+func TestARevokedAccountGetsNoLoans(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := refusedAuthor(w, fleet.Revoked, 3, 100)
+	for _, k := range w.keepers {
+		k.summons.Unkept = ann.heads
+	}
+	for range 4 {
+		ann.wakeCold(3 * time.Second)
+		bob.wakeCold(3 * time.Second)
+	}
+	if len(bob.log) > 0 {
+		t.Errorf("Bob has got %d messages", len(bob.log))
+	}
+}
+
+func TestAKeeperBoundsTheLoansOfAllItsDesks(t *testing.T) {
+	var a Allowance
+	desks, raw := make([]loans, 100), make([]byte, 1<<20)
+	for i := range desks {
+		desks[i].add(&wire.Bundle{Contents: &wire.Contents{}, Raw: raw})
+		a.charge(&desks[i])
+	}
+	if first := slices.IndexFunc(desks, func(l loans) bool { return l.bytes > len(raw) }); len(desks)-first != keeperLoans>>20-1 {
+		t.Errorf("the last %d desks hold a megabyte each", len(desks)-first)
+	}
+}
