@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link"
 )
 
 // Sleep says goodbye on the group's links, and takes it out of its node's rounds. It then sends and
@@ -43,4 +44,27 @@ func (g *Group) detach() {
 	n.groups = slices.DeleteFunc(slices.Clone(n.groups), func(other *Group) bool { return other == g })
 	delete(n.byTag, g.keys.Tag)
 	n.deadlines.Remove(&g.deadline)
+}
+
+// Knocker returns the member whose hello for the group is in a packet, even if the group sleeps, or 0.
+func (g *Group) Knocker(packet []byte) link.MemberID {
+	switch {
+	case len(packet) == 0:
+	case link.Kind(packet[0]) == link.KindBatch:
+		for inner := range link.Batched(packet) {
+			if id := g.Knocker(inner); id != 0 {
+				return id
+			}
+		}
+	case link.Kind(packet[0]) == link.KindHello && link.TagOf(packet) == g.keys.Tag:
+		if opened, ok := g.keys.ReadHello(g.node.entropy, slices.Clone(packet)); ok && opened.Greeting.Instance != g.node.instance {
+			return g.idOf(&opened.Greeting)
+		}
+	}
+	return 0
+}
+
+// MayKnock is false for most packets that are no group's knock, and takes no work.
+func MayKnock(packet []byte) bool {
+	return len(packet) > 0 && (link.Kind(packet[0]) == link.KindBatch || link.Kind(packet[0]) == link.KindHello)
 }

@@ -48,6 +48,7 @@ func (n *Node) route(from netip.AddrPort, packet []byte) {
 	case n.endpoint != nil && session.Owns(packet):
 		n.endpoint.Receive(n.now, from, packet)
 	case !fleet.IsInquiry(packet):
+		n.answerKnock(packet)
 		n.mesh.Receive(n.now, from, packet)
 	case n.keeper != nil:
 		n.lists.Answer(wire.Unmap(from), packet, n.keeper.List())
