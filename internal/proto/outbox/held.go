@@ -1,10 +1,12 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/net/mesh"
 )
 
 // heldStep is how much longer messages have waited each time that their wait is stored.
@@ -49,4 +51,26 @@ func (o *Outbox) noteHeld(now mono.Time) *folder.Held {
 	}
 	o.held, o.due = held, min(o.due, now.Add(heldStep))
 	return &held
+}
+
+// EndStay precedes the sleep of a member whose keepers refuse its messages. It may meet a holder only for a moment, so the
+// time for which it has just asked and dialled in vain counts towards their wait. It has store called if that has grown.
+func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, store func(folder.Held)) {
+	if len(peers) == 0 || o.logged == 0 {
+		return
+	}
+	asked := now.Sub(max(*o.linkedAt.At(peers[0]), o.neededSince))
+	held := folder.Held{First: o.chain[0].id}
+	for _, e := range o.chain[:o.logged] {
+		if e.heldFor = min(e.heldFor+asked, patience); e.heldSince != 0 {
+			e.heldSince = cmp.Or(min(e.heldSince, now.Add(-e.heldFor)), 1)
+		}
+		if e.heldFor >= o.chain[0].heldFor {
+			held.Last, held.For = e.id, o.chain[0].heldFor
+		}
+	}
+	if held != o.held {
+		o.held = held
+		store(held)
+	}
 }
