@@ -147,7 +147,7 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 		wait = 0
 	}
 	known := v.holes[seat]
-	request := slip{d.last().ID, wait, known.digest(), v.disclaim(share.lacks, &p), len(share.lacks) > 0 || p.bytes == 0}
+	request := slip{d.last().ID, wait, known.digest(), v.disclaim(share.lacks, &p), true}
 	voter.call = v.ask(now, seat, kindDeposit, request.append(p.bundles), func(now mono.Time, s standing, rest *wire.Reader) {
 		before := share.receipt
 		v.noteReceipt(share.long)

@@ -47,3 +47,23 @@ func (d *Desk) tacitDisclaimers(now mono.Time, visitor wire.Key, message wire.ID
 	}
 	return all
 }
+
+// holesUnder returns the highest holes that a message may follow.
+func (d *Desk) holesUnder(message wire.ID) []wire.ID {
+	ids := slices.DeleteFunc(slices.Clone(d.holes()), func(id wire.ID) bool { return id.Height >= message.Height || d.shelf.Had(id) })
+	if slices.ContainsFunc(ids, d.shelf.Holds) { // that one waits for its ancestors
+		ids = slices.DeleteFunc(slices.Concat(ids, d.shelf.Gaps()), func(id wire.ID) bool { return id.Height >= message.Height || d.shelf.Holds(id) })
+	}
+	return highest(ids)
+}
+
+// asksForHoles reports whether to tell an older phone that its message lacks those, since it sends nothing else. It is told once of each list.
+func (d *Desk) asksForHoles(now mono.Time, w waiter) bool {
+	question := asked{w.From(), w.id, d.holesUnder(w.id), now}
+	put := func(a asked) bool { return a.visitor == question.visitor && slices.Equal(a.lacks, question.lacks) }
+	if slices.ContainsFunc(d.asked, put) {
+		return false
+	}
+	d.noteAsked(question)
+	return slices.ContainsFunc(d.asked, put)
+}
