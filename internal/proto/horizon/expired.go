@@ -26,8 +26,8 @@ func (h *Horizon) StoredHeads(trims bool) []wire.ID {
 		return heads
 	}
 	for _, id := range h.store.Gaps() {
-		if (id.Height >= h.store.Top() || slices.Contains(h.settings.SideHeads, id)) && h.Expired(id, trims) && !slices.Contains(heads, id) {
-			heads = slices.SortedFunc(slices.Values(append(slices.Clip(heads), id)), wire.ID.Compare)
+		if h.uncited(id) && h.Expired(id, trims) {
+			heads = withID(heads, id)
 		}
 	}
 	return heads
@@ -39,6 +39,36 @@ type Amend func(change func(*folder.Settings))
 // TakeExpired gives up a head that has expired at a sibling.
 func (h *Horizon) TakeExpired(id wire.ID, amend Amend) {
 	h.store.Waive(store.Waiver{Gaps: []wire.ID{id}, LateUnder: id.Height + 1, Start: id.Height + 1})
+	h.listSideHead(id, amend)
+}
+
+// NamedHeads is StoredHeads for a visit. A keeper adds the holes that its log does not cite, if members have had and trimmed them.
+func (h *Horizon) NamedHeads(trims bool) []wire.ID {
+	heads := h.StoredHeads(trims)
+	for _, id := range h.store.Gaps() {
+		if h.keeps() && h.uncited(id) && h.IsHole(id) && !h.store.Unspread(id) {
+			heads = withID(heads, id)
+		}
+	}
+	return heads
+}
+
+func (h *Horizon) uncited(id wire.ID) bool {
+	return id.Height >= h.store.Top() || slices.Contains(h.settings.SideHeads, id)
+}
+
+func withID(ascending []wire.ID, id wire.ID) []wire.ID {
+	return slices.Compact(slices.SortedFunc(slices.Values(append(slices.Clip(ascending), id)), wire.ID.Compare))
+}
+
+// GaveUp takes each ID that is given up, before what waits for it is delivered.
+func (h *Horizon) GaveUp(id wire.ID, amend Amend) {
+	if h.IsHole(id) && !h.store.Unspread(id) && !h.graph.Awaits(id) {
+		h.listSideHead(id, amend)
+	}
+}
+
+func (h *Horizon) listSideHead(id wire.ID, amend Amend) {
 	if listed := h.settings.SideHeads; !slices.Contains(listed, id) {
 		amend(func(s *folder.Settings) {
 			s.SideHeads = slices.Concat(listed[max(0, len(listed)+1-history.MaxSideHeads):], []wire.ID{id})

@@ -24,6 +24,8 @@ const (
 	Refused
 	// Unkept is such a message that this member lacks, and that a member which is awake has named.
 	Unkept
+	// Trimmed is a head that this member has trimmed, and of which the keepers know nothing.
+	Trimmed
 	// Untold is a member that may not have heard of the fleet.
 	Untold
 	// Leaver is a member that waits for an heir.
@@ -61,6 +63,7 @@ var rules = [kinds]rule{
 	Unconfirmed: {lingers: true},
 	Refused:     {name: "refused", lingers: true, rationed: true},
 	Unkept:      {lingers: true, rationed: true},
+	Trimmed:     {name: "trimmed", lingers: true, rationed: true},
 	Untold:      {name: "untold", lingers: true},
 	Leaver:      {name: "leaver", lingers: true, rationed: true},
 	Pin:         {name: "pin", lingers: true},

@@ -49,6 +49,12 @@ func (v *Visitor) beginGiving(now mono.Time, d debtor) {
 	heads := v.member.Heads()
 	v.deposited = slices.DeleteFunc(v.deposited, func(id wire.ID) bool { return !among(heads, id) })
 	v.surplus = slices.DeleteFunc(d.heads, func(id wire.ID) bool { return !among(heads, id) || slices.Contains(v.deposited, id) })
+	v.trimmed = 0
+	for _, id := range v.surplus {
+		if v.member.Bundle(id) == nil {
+			v.trimmed += id.Prefix()
+		}
+	}
 	d.heads, d.until = nil, now.Add(longestGift)
 	v.debtors = append(v.debtors, d)
 }
