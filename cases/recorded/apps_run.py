@@ -491,7 +491,7 @@ class Fleet:
             new = App(run, "n" + keeper.name[1:], run.home(), {}, 0)
             new.binary = run.net.binary
             t0, (status, reply) = now(), new.start().join(run.invite).call("POST", f"/sync?wait={100 if 'expire' in MODE else 40}&by=keepers", timeout=110)
-            new.note("newcomers", t0=t0, status=status, reply=reply, ids={m.get("id") for m in new.log()}, told=new.status().get("skipped")), new.kill(), run.cut(keeper.ip4, False)
+            new.note("newcomers", t0=t0, status=status, reply=reply, ids={m.get("id") for m in new.log()}, gaps=new.status()["gaps"]), new.kill(), run.cut(keeper.ip4, False)
 
 class Run:
     def __init__(self, net: Net):
