@@ -1,47 +1,43 @@
 #!/usr/bin/env python3
 """Runs phones that wake only to write or for a push, in many channels, while their keepers fail. Records what they send and get, for pushes_check.py.
 
-usage: pushes_run.py SKEIN SEED MODE     It needs `ntfy`. KEEP and the fleet's part of MODE are as for apps_run.py, so give at least keepers=N.
+usage: pushes_run.py SKEIN SEED MODE     It needs `ntfy`, and for flaky `nginx`. KEEP and the fleet's part of MODE are as for apps_run.py, so give at least keepers=N.
 
   owned     the first phone redacts and bans       gateway   ntfy restarts       churn   phones change and end subscriptions
   twins     two pairs of phones share a key        clocks    wall clocks step    pauses  phones pause and resume channels
   flaky     endpoints fail in turn, and one always purges    with owned: a flood follows a message, and is purged
   channels=N phones=N lazy=N (further phones, which only show notifications) rate=N secs=N loss=PERCENT trip=MS"""
 from apps_run import *
-import http.server
 from clock import shift_clock
 from ntfy import Endpoint, Gateway
 import pushes_check
 
 class Front:
-    """Stands before ntfy, and fails the posts to some topics: with a status, or with 0 by never answering."""
-    url = Gateway.url + ":8080"
+    """An nginx before ntfy. It fails the posts to each topic that has a file: with a status, or by never answering."""
+    url, FAULTS = Gateway.url + ":8080", ["hang", "401", "429", "500", "503"]
 
     def __init__(self, run: Run):
-        self.run, self.rng = run, random.Random(sys.argv[2] + " front")
-        self.failing = failing = dict[str, int]()
-        class Handler(http.server.BaseHTTPRequestHandler):
-            def do_POST(self) -> None:
-                body, status = self.rfile.read(int(self.headers["Content-Length"])), failing.get(self.path[1:].partition("?")[0])
-                with contextlib.suppress(*DOWN), contextlib.closing(http.client.HTTPConnection(Gateway.ip, timeout=10)) as ntfy:
-                    if status == 0:
-                        return sleep(6)
-                    if status is None:
-                        ntfy.request("POST", self.path, body, dict(self.headers))
-                        status = ntfy.getresponse().status
-                    self.send_response(status), status == 429 and self.send_header("Retry-After", "10"), self.end_headers()
-            def log_message(self, *_: object) -> None:
-                pass
-        socket.getfqdn, http.server.ThreadingHTTPServer.request_queue_size = lambda name="": name, 1024
-        run.net.spawn(http.server.ThreadingHTTPServer((Gateway.ip, 8080), Handler).serve_forever)
+        self.run, self.rng, self.dir = run, random.Random(sys.argv[2] + " front"), run.net.folder + "/front"
+        self.deaf = socket.create_server((Gateway.ip, 8081))
+        special = {"hang": f"proxy_pass {Gateway.url}:8081", "429": "add_header Retry-After 10 always; return 429"}
+        rules = "".join(f"if (-f {self.dir}$uri.{fault}) {{ {special.get(fault, 'return ' + fault)}; }} " for fault in self.FAULTS)
+        os.mkdir(self.dir)
+        with open(conf := self.dir + "/conf", "w") as f:
+            f.write("daemon off; master_process off; user root; pid pid; error_log stderr emerg; events { worker_connections 4096; } http { access_log off; "
+                    + "".join(f"{kind}_temp_path temp; " for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+                    + f"server {{ listen {Gateway.ip}:8080; location / {{ {rules} proxy_pass {Gateway.url}; }} }} }}")
+        self.proc = subprocess.Popen(["nginx", "-e", "stderr", "-p", self.dir, "-c", conf])
+
+    def fail(self, end: Endpoint, fault: str) -> str:
+        open(path := f"{self.dir}/{end.topic}.{fault}", "w").close()
+        return path
 
     def live(self) -> None:
         while self.run.pause(self.rng.uniform(15, 25)):
-            t0, ends = now(), [end for p in self.rng.sample(self.run.apps, 3) for end in p.endpoints]
-            self.failing.update(spell := {end.topic: self.rng.choice([0, 401, 429, 500, 503]) for end in ends})
+            t0, paths = now(), [self.fail(end, self.rng.choice(self.FAULTS)) for p in self.rng.sample(self.run.apps, 3) for end in p.endpoints]
             sleep(self.rng.choice([2, 6, 12]))
-            for topic in spell:
-                del self.failing[topic]
+            for path in paths:
+                os.remove(path)
             self.run.record["faults"].append(dict(app="front", kind="flaky", t0=t0, t1=now()))
 
 class Phone(App):
@@ -163,7 +159,7 @@ def case(net: Net) -> tuple[bool, str]:
     # It is not judged. Its endpoint always fails, and it writes the floods.
     pests = [Phone(run, 100, True) for _ in range("flaky" in MODE or "purges" in MODE)]
     for front in fronts:
-        front.failing[pests[0].endpoints[0].topic] = 500
+        front.fail(pests[0].endpoints[0], "500")
     for p in phones + pests:
         p.start()
     invites = []
