@@ -23,15 +23,20 @@ func (s *Subscription) Live() bool { return s != nil && s.Endpoint != "" }
 type Told struct {
 	// Earlier is what they had before the subscription that is pending. It stands if they refuse that.
 	Earlier *Subscription `json:"earlier,omitempty"`
-	// Marked is true once the member's subscriptions have a push.Mark, which Heir and Sweeps go into.
+	// Marked is true once the member's subscriptions have a push.Mark, which Heir goes into.
 	Marked bool              `json:"marked,omitempty"`
 	Heir   fleet.EndpointSum `json:"heir,omitempty"`
-	Sweeps bool              `json:"sweeps,omitempty"`
-	// Heard is true once they have taken any of those.
+	// Heard is true once they have taken any of those, and Had once one had an endpoint.
 	Heard bool `json:"heard,omitempty"`
+	Had   bool `json:"had,omitempty"`
+	// SweptAt is when the app ended all the key's subscriptions, and ResumedAt when it ended a pause. Both are serials, or 0 once told.
+	SweptAt   uint64 `json:"swept_at,omitempty"`
+	ResumedAt uint64 `json:"resumed_at,omitempty"`
 	// Muted is true if they are known to hold the pushes back, and MayBeMuted from before they are asked to until they have stopped.
 	Muted      bool `json:"muted,omitempty"`
 	MayBeMuted bool `json:"may_be_muted,omitempty"`
+	// Unsure has them told of the pause or its absence all the same, since the folder may be an old copy.
+	Unsure bool `json:"unsure,omitempty"`
 	// Unended is true if a leaver has failed to end its subscription.
 	Unended bool `json:"unended,omitempty"`
 }

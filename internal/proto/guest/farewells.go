@@ -82,6 +82,15 @@ func (f *Farewells) drop(channel wire.ChannelID) {
 	}
 }
 
+// hold takes back a channel's that is on its way.
+func (f *Farewells) hold(channel wire.ChannelID) {
+	for _, w := range f.owed {
+		if w.Channel == channel {
+			w.hush()
+		}
+	}
+}
+
 func (w *farewell) hush() {
 	if w.errand != nil {
 		w.errand.Cancel()
@@ -168,9 +177,13 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 
 func (f *Farewells) bid(now mono.Time, w *farewell) {
 	if w.errand == nil {
-		if f.anyGuest(func(g *Guest) bool { return g.channel() == w.Channel && g.wantsPushes() }) { // it has joined and subscribed again
-			f.drop(w.Channel)
-			return
+		for g := range f.Lists.Guests {
+			if g.channel() == w.Channel && g.wantsPushes() { // it has joined again, and its subscription takes the farewell's place
+				if !g.config.Settings.Fleet.Pending {
+					f.drop(w.Channel)
+				}
+				return
+			}
 		}
 		manner, mark := visit.Guessing, push.Mark{Unit: w.Unit, Heir: w.Heir}
 		if w.Known {
@@ -178,7 +191,7 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 		}
 		end := &push.Subscription{Device: f.Lists.Self, Serial: push.SerialAt(f.Wall()), Target: mark.On(push.Target{})}
 		calls := visit.Config{Outside: w.Channel, Sessions: f.Lists.Sessions(), Touch: func() {}}
-		w.errand, w.beganAt = visit.Subscribe(now, calls, w.list, end, manner), now
+		w.errand, w.beganAt = visit.Subscribe(now, calls, w.list, end, manner, push.Rider{}), now
 	}
 	switch list, err := w.errand.Tick(now); {
 	case list != nil || err != nil && !w.Known:

@@ -33,6 +33,10 @@ type subscription struct {
 	storing bool
 	// The keepers have refused the pending one: if barred, for a ban, and if unmarked, because its mark made it too long for them.
 	barred, unmarked bool
+	// crowded is true if they have refused the last one because the key has too many devices.
+	crowded bool
+	// doubted is true once a folder that is recovering has ceased to trust what it has stored of their state.
+	doubted bool
 	// insists is true once it has repeated its subscription in order to end a pause.
 	insists bool
 	// unsubscribeBy is when a leaver gives up, or 0.
@@ -45,10 +49,13 @@ type subscription struct {
 // Unless the keepers have refused, the member goes on trying. A call that another overtakes ends like that one.
 func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	s, settings := &g.subscription, g.config.Settings
-	// A device with nothing of its own to end means the key's subscription, as after the app was installed anew.
-	forKey := target.Endpoint == "" && settings.Fleet.Subscription == nil && !settings.Fleet.Told.Heard
-	if g.setSubscription(target); forKey {
-		settings.Fleet.Told.Heir, settings.Fleet.Told.Sweeps = fleet.AnyEndpoint, settings.FirstMark == nil
+	told, hasNone := &settings.Fleet.Told, target.Endpoint == "" && settings.Fleet.Subscription == nil
+	// A folder with nothing of its own to end means the key's subscriptions, as after the app was installed anew.
+	sweeps := hasNone && (s.crowded || !told.Heard && settings.FirstMark == nil && !g.config.Farewells.anyGuest((*Guest).hasSubscribed))
+	if g.setSubscription(target); sweeps {
+		told.SweptAt = push.SerialAt(g.member.Wall())
+	} else if hasNone && !told.Heard && settings.FirstMark != nil && len(settings.EarlierScopes) == 0 { // it may have forgotten an older version's
+		told.Heir = fleet.AnyEndpoint
 	}
 	if g.member.Visitor() == nil {
 		g.member.AfterCommit(func(err error) { done(cmp.Or(err, ErrNoFleet)) })
@@ -75,22 +82,21 @@ func (g *Guest) Subscribed() bool {
 
 func (g *Guest) channel() wire.ChannelID { return g.config.Channel }
 
+func (g *Guest) hasSubscribed() bool {
+	return g.config.Settings.Fleet.Subscription.Live() || g.config.Settings.Fleet.Told.Had
+}
+
 func (g *Guest) wantsPushes() bool {
 	return g.config.Settings.Fleet.Subscription.Live() && !g.config.Settings.Departing
 }
 
 func (g *Guest) setSubscription(target push.Target) {
 	g.stopOffering()
-	g.subscription = subscription{offered: g.subscription.offered, callers: g.subscription.callers, storing: g.subscription.storing}
-	if target.Endpoint != "" {
-		g.config.Farewells.drop(g.channel())
-	}
+	g.subscription = subscription{offered: g.subscription.offered, callers: g.subscription.callers, storing: g.subscription.storing, doubted: true}
+	g.config.Farewells.hold(g.channel())
 	g.config.Writer.Amend(func(s *folder.Settings) {
 		if s.Fleet.Told = s.Fleet.Marked(); !s.Fleet.Pending {
 			s.Fleet.Told.Earlier = s.Fleet.Subscription
-		}
-		if target.Endpoint != "" && s.Fleet.Told.Sweeps {
-			s.Fleet.Told.Sweeps, s.Fleet.Told.Heir = false, 0
 		}
 		s.Fleet.Subscription, s.Fleet.Pending = (*folder.Subscription)(&target), true
 	})
@@ -107,7 +113,7 @@ func (g *Guest) stopOffering() {
 // owesWord reports whether the keepers may push otherwise than the settings say.
 func (g *Guest) owesWord() bool {
 	s := g.config.Settings
-	return g.Subscribed() && (s.Fleet.Pending || s.Departing || g.resumes() || g.mutes() && !s.Fleet.Told.Muted)
+	return g.Subscribed() && (s.Fleet.Pending || s.Fleet.Told.Unsure || s.Departing || g.resumes() || g.mutes() && !s.Fleet.Told.Muted)
 }
 
 func (g *Guest) mutes() bool { return g.wantsPushes() && g.config.Settings.Paused }
@@ -154,6 +160,10 @@ func (g *Guest) TickSubscription() {
 	if leaving && g.mustOffer() && (!stored.Pending || stored.Subscription.Live()) {
 		g.setSubscription(push.Target{})
 	}
+	if !s.doubted && g.config.Settings.Recovery.Running() && g.wantsPushes() {
+		s.doubted = true
+		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told.Unsure = true })
+	}
 	if s.muted != g.mutes() {
 		g.stopOffering()
 	}
@@ -177,18 +187,24 @@ func (g *Guest) TickSubscription() {
 func (g *Guest) offerSubscription() {
 	s, stored := &g.subscription, &g.config.Settings.Fleet
 	told := stored.Marked()
-	s.muted = g.mutes()
+	serial := push.SerialAt(g.member.Wall())
+	if s.muted = g.mutes(); g.resumes() {
+		told.ResumedAt = cmp.Or(told.ResumedAt, serial)
+		serial = told.ResumedAt
+	} else {
+		told.ResumedAt = 0
+	}
 	if told.MayBeMuted, told.Muted = told.MayBeMuted || s.muted, told.Muted && s.muted; told != stored.Told {
 		s.storing = true
 		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told = told })
 		g.config.Writer.After(func(error) { s.storing = false }) // a full disk must not keep the keepers from being told
 		return
 	}
-	mark := push.Mark{Unit: g.member.Calls().Unit, Heir: told.Heir, Muted: s.muted, Sweeps: told.Sweeps}
+	mark := push.Mark{Unit: g.member.Calls().Unit, Heir: told.Heir, Muted: s.muted}
 	if s.unmarked {
 		mark = push.Mark{}
 	}
-	offer := &push.Subscription{Device: g.config.Self, Serial: push.SerialAt(g.member.Wall()), Target: mark.On(push.Target(*stored.Subscription))}
+	offer := &push.Subscription{Device: g.config.Self, Serial: serial, Target: mark.On(push.Target(*stored.Subscription))}
 	if s.offered != nil {
 		offer.Serial = max(offer.Serial, s.offered.Serial+1)
 	}
@@ -197,11 +213,11 @@ func (g *Guest) offerSubscription() {
 			g.conclude(err)
 		}
 	}
-	var known []wire.ID
-	if !told.Earlier.Live() { // otherwise its app may be owed a push of those
-		known = g.member.Visitor().Known()
+	rider := push.Rider{Sweep: told.SweptAt}
+	if stored.Pending && !told.Earlier.Live() { // otherwise its app may be owed a push of those
+		rider.Known = g.member.Visitor().Known()
 	}
-	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner(), known...)
+	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner(), rider)
 	s.offered, s.errand, s.withdraw = offer, e, g.start(e, func(err error) {
 		if err != nil {
 			end(err)
@@ -243,7 +259,7 @@ func (g *Guest) conclude(err error) {
 		return
 	default:
 		taken := refusal == 0 && !errors.Is(err, g.config.ErrLeft)
-		s.ended, s.unmarked = taken && !settings.Fleet.Subscription.Live(), false
+		s.ended, s.unmarked, s.crowded = taken && !settings.Fleet.Subscription.Live(), false, refusal == fleet.TooManyDevices
 		g.config.Writer.Amend(func(*folder.Settings) { g.note(taken) })
 		g.member.StatusChanged()
 	}
@@ -255,10 +271,10 @@ func (g *Guest) note(taken bool) {
 	stored, told := &g.config.Settings.Fleet, &g.config.Settings.Fleet.Told
 	switch {
 	case taken || !stored.Pending: // keepers that refuse a pause know of none
-		if told.Muted, told.MayBeMuted, told.Unended = g.subscription.muted, g.subscription.muted && taken, false; !stored.Subscription.Live() {
+		if told.Muted, told.MayBeMuted, told.Unended = g.subscription.muted, g.subscription.muted && (taken || told.Muted), false; !stored.Subscription.Live() {
 			stored.Subscription = nil
 		}
-		if told.Heard = true; told.Heir == fleet.AnyEndpoint {
+		if told.Heard, told.Had = true, g.hasSubscribed(); told.Heir == fleet.AnyEndpoint {
 			told.Heir = 0
 		}
 	case g.config.Settings.Departing:
@@ -266,7 +282,7 @@ func (g *Guest) note(taken bool) {
 	default:
 		stored.Subscription = told.Earlier
 	}
-	stored.Pending, told.Earlier, told.Sweeps = false, nil, false
+	stored.Pending, told.Unsure, told.Earlier, told.SweptAt, told.ResumedAt = false, false, nil, 0, 0
 }
 
 func (g *Guest) endCalls(err error) {

@@ -14,20 +14,19 @@ import (
 // It travels where keepers of that release store and copy it unread: as the endpoint's fragment, which no gateway is sent,
 // or in an end's secret.
 //
-//	unit[4] | heir[4] | flags[1]
+//	unit[4] | heir[4] | muted[1]
 type Mark struct {
 	Unit fleet.Unit
 	// Heir, unless 0, is the sum of an endpoint that this device has subscribed with no mark. That subscription ends.
 	Heir fleet.EndpointSum
-	// Muted is true while the channel is paused. Sweeps ends all of the key's earlier subscriptions.
-	Muted, Sweeps bool
+	// Muted is true while the channel is paused.
+	Muted bool
 }
 
 const (
 	markPrefix = "#skein"
 	// A mark has markBytes, and adds markText to an endpoint.
-	markBytes, markText   = 9, len(markPrefix) + 12
-	flagMuted, flagSweeps = 1, 2
+	markBytes, markText = 9, len(markPrefix) + 12
 )
 
 // On returns a target with the mark.
@@ -37,10 +36,7 @@ func (m Mark) On(t Target) Target {
 	}
 	raw := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(m.Unit)), uint32(m.Heir)), 0)
 	if m.Muted {
-		raw[markBytes-1] |= flagMuted
-	}
-	if m.Sweeps {
-		raw[markBytes-1] |= flagSweeps
+		raw[markBytes-1] = 1
 	}
 	if t.Endpoint == "" {
 		return Target{Auth: raw}
@@ -62,8 +58,7 @@ func (t Target) Unmarked() (Target, Mark) {
 	if len(raw) != markBytes {
 		return t, Mark{}
 	}
-	flags := raw[markBytes-1]
-	return bare, Mark{fleet.Unit(binary.BigEndian.Uint32(raw)), fleet.EndpointSum(binary.BigEndian.Uint32(raw[4:])), flags&flagMuted != 0, flags&flagSweeps != 0}
+	return bare, Mark{fleet.Unit(binary.BigEndian.Uint32(raw)), fleet.EndpointSum(binary.BigEndian.Uint32(raw[4:])), raw[markBytes-1] == 1}
 }
 
 // Overlong reports whether a mark has made the endpoint longer than keepers of that release can read.

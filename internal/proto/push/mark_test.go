@@ -28,7 +28,7 @@ func TestRowsMeanTheSameInAnyOrder(t *testing.T) {
 	for want, rows := range map[string][][]byte{
 		"bc": {row(10, "a", Mark{}), row(20, "b", Mark{Unit: 1, Heir: fleet.SumOf("a")}), row(30, "c", Mark{Unit: 2})},
 		"a":  {row(10, "a", Mark{}), row(20, "b", Mark{Unit: 1}), row(30, "", Mark{Unit: 1, Heir: fleet.SumOf("z")})},
-		"c":  {row(10, "a", Mark{}), row(20, "b", Mark{Unit: 1}), row(30, "", Mark{Unit: 2, Sweeps: true}), row(40, "c", Mark{Unit: 3})},
+		"c":  {row(10, "a", Mark{}), row(30, "", Mark{Unit: 2, Heir: fleet.AnyEndpoint}), row(40, "c", Mark{Unit: 3})},
 		"b":  {row(10, "b", Mark{Unit: 1}), row(20, "b", Mark{Unit: 2}), row(30, "c", Mark{Unit: 3, Muted: true})},
 	} {
 		for range 20 {

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -18,23 +19,38 @@ const (
 	freeRows = 64
 )
 
+// Rider follows a subscription in a device's call. Keepers act on it, and do not store it.
+//
+//	heads | sweep
+type Rider struct {
+	// Known holds the heads that the device had at its first subscription.
+	Known []wire.ID
+	// Sweep, unless 0, ends the subscriptions of the key's other devices up to that serial.
+	Sweep uint64
+}
+
+// Append appends the encoding.
+func (r Rider) Append(b []byte) []byte {
+	return binary.AppendUvarint(wire.AppendIDs(b, r.Known), r.Sweep)
+}
+
 // Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
 // Only the device may try again with that: it alone can tell a request that came late from one that a wrong clock has dated.
 func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
-	if row := parseRow(device, encoded); row == nil {
-		done(fleet.NotUnderstood, 0)
+	if row, refusal := p.receive(now, device, encoded); refusal != 0 {
+		done(refusal, 0)
 	} else {
 		p.write(now, row, maxSkew, done)
 	}
 }
 
-// Amend is Subscribe for a device that has a row already. So it needs neither a role nor the channel's secret.
+// Amend is Subscribe for ending, muting or unmuting what a device has already. So it needs neither a role nor the channel's secret.
 func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
-	row := parseRow(device, encoded)
+	row, refusal := p.receive(now, device, encoded)
 	switch {
-	case row == nil:
-		done(fleet.NotUnderstood, 0)
-	case slices.ContainsFunc(p.table.byKey[device], row.follows):
+	case refusal != 0:
+		done(refusal, 0)
+	case slices.ContainsFunc(p.table.byKey[device], row.amends):
 		p.write(now, row, stale, done) // a channel that was resumed offline is owed what has come since
 	case p.unread != nil || !p.channel.Informed():
 		done(fleet.Opening, 0)
@@ -43,12 +59,23 @@ func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func
 	}
 }
 
-func parseRow(device wire.Key, encoded []byte) *subscriber {
+// receive reads a device's call, and does its sweep.
+func (p *Pusher) receive(now mono.Time, device wire.Key, encoded []byte) (*subscriber, fleet.Refusal) {
 	r := wire.NewReader(encoded)
-	if s := readSubscription(&r); r.Err() == nil && s.Device == device {
-		return &subscriber{word: wordOf(s), known: known{heads: r.IDs(nil, MaxKnown)}}
+	s := readSubscription(&r)
+	if r.Err() != nil || s.Device != device {
+		return nil, fleet.NotUnderstood
 	}
-	return nil
+	row, sweep := &subscriber{word: wordOf(s), known: known{heads: r.IDs(nil, MaxKnown)}}, r.Uvarint()
+	if sweep != 0 && !p.channel.Informed() {
+		return nil, fleet.Opening
+	}
+	for _, other := range p.table.byKey[device] {
+		if other.live() && other.Unit != row.Unit && other.Serial <= sweep {
+			p.end(now, other)
+		}
+	}
+	return row, 0
 }
 
 // write stores a row whose date may lag by so much.
@@ -109,9 +136,14 @@ func (row *subscriber) follows(other *subscriber) bool {
 	return row.Unit == other.Unit || other.Unit == 0 && other.live() && (row.Heir == fleet.AnyEndpoint || row.Heir == fleet.SumOf(other.target.Endpoint))
 }
 
+// amends reports whether a row ends another, or has its target. A restored folder may remember one that it has since replaced.
+func (row *subscriber) amends(other *subscriber) bool {
+	return row.follows(other) && (!row.live() || row.target.equal(other.target))
+}
+
 // ends reports whether a row takes the place of another of its key. The same endpoint shows a folder that was made anew.
 func (row *subscriber) ends(other *subscriber) bool {
-	return other.live() && row.later(other.word) && (row.Sweeps || row.follows(other) || row.target.Endpoint == other.target.Endpoint)
+	return other.live() && row.later(other.word) && (row.follows(other) || row.target.Endpoint == other.target.Endpoint)
 }
 
 // retire ends the subscriptions that a row takes the place of, or else that row if it is one. Every keeper makes the same ends.

@@ -203,7 +203,7 @@ func (p *Pusher) postNext(now mono.Time) bool {
 		return false
 	}
 	to := row.word
-	row.posted = n.Index
+	row.posted = max(n.Index, row.served)
 	p.sender.post(Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true
 }

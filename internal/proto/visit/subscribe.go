@@ -36,18 +36,17 @@ const (
 type subscription struct {
 	*push.Subscription
 	manner Manner
-	known  []wire.ID
+	rider  push.Rider
 	// acceptedAt is since when two keepers have it, or mono.Never.
 	acceptedAt mono.Time
 }
 
 // Subscribe returns the errand for a subscription. It changes the serial if a keeper names another.
-// Nothing under the known heads is pushed.
-func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription, manner Manner, known ...wire.ID) *Errand {
+func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription, manner Manner, rider push.Rider) *Errand {
 	if manner >= Amending {
 		config.Outside, config.Secret = config.channelID(), wire.Secret{}
 	}
-	return newErrand(now, config, list, &subscription{s, manner, known, mono.Never})
+	return newErrand(now, config, list, &subscription{s, manner, rider, mono.Never})
 }
 
 // Known returns the highest heads of the member's log.
@@ -61,9 +60,9 @@ func (e *Errand) Stuck() bool { return e.stuck }
 
 func (s *subscription) request(int) (kind, []byte) {
 	if s.manner >= Amending {
-		return kindAmend, s.Append(nil)
+		return kindAmend, s.rider.Append(s.Append(nil))
 	}
-	return kindSubscribe, wire.AppendIDs(s.Append(nil), s.known)
+	return kindSubscribe, s.rider.Append(s.Append(nil))
 }
 
 func (s *subscription) read(_ int, answer *wire.Reader) progress {

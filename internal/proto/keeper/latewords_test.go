@@ -1,0 +1,103 @@
+package keeper_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// subscribeOffline leaves the member cut off, and owing those subscriptions.
+func (m member) subscribeOffline(endpoints ...string) {
+	m.phone.cutOff = true
+	for _, endpoint := range endpoints {
+		stop := m.Subscribe(m.phone.w.now, push.Target{Endpoint: endpoint}, func(error) {})
+		m.phone.w.run(time.Second)
+		stop()
+	}
+}
+
+func TestAFolderThatHasSubscribedElsewhereEndsOnlyItsOwnPushes(t *testing.T) {
+	w := newPushWorld(t)
+	tablet := w.tablet()
+	elsewhere := tablet.phone.join(2)
+	must(0, errors.Join(elsewhere.attach(w.pass(fleet.Admission{Account: "app"})), elsewhere.subscribe("tablet"), tablet.subscribe("")))
+	w.expect(w.ann.keep("news"))
+}
+
+func TestALateEndForTheKeySparesLaterSubscriptions(t *testing.T) {
+	w := newPushWorld(t)
+	tablet := w.tablet()
+	tablet.subscribeOffline("")
+	must(0, w.bob.subscribe("bob"))
+	tablet.phone.cutOff = false
+	tablet.reopened()
+	w.run(5 * time.Second)
+	w.expect(w.ann.keep("news"))
+}
+
+func TestAnEndForTheKeyOutlastsTheNextSubscription(t *testing.T) {
+	w := newPushWorld(t)
+	tablet := w.tablet()
+	tablet.subscribeOffline("", "tablet")
+	tablet.phone.cutOff = false
+	w.run(time.Minute)
+	w.ann.keep("news")
+	if w.expect(); len(w.taken["tablet"]) == 0 {
+		t.Error("the tablet gets no push")
+	}
+}
+
+func TestAResumeCountsFromItsCallAcrossARestart(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.pause(true)
+	w.bob.phone.cutOff = true
+	w.bob.pause(false)
+	id := w.ann.keep("news")
+	w.run(5 * time.Minute)
+	w.bob.reopened().phone.Sleep(w.now)
+	w.bob.phone.cutOff = false
+	w.expect(id)
+}
+
+func TestAnOldFolderTellsOfItsPauseAndKeepsALaterEndpoint(t *testing.T) {
+	for name, since := range map[string]func(member){
+		"paused": func(m member) { m.pause(true) },
+		"copied": func(m member) { m.pause(true) },
+		"moved":  func(m member) { must(0, m.subscribe("bob")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newPushWorld(t)
+			if name == "moved" {
+				must(0, w.bob.subscribe("old"))
+				w.run(time.Second)
+			}
+			old := must(folder.PeekSettings(w.bob.phone.disk, w.bob.ID()))
+			since(w.bob)
+			old.Restored = name != "copied"
+			must(0, folder.SaveSettings(w.bob.phone.disk, old))
+			if bob := w.bob.reopened(); name != "paused" {
+				bob.pause(false)
+			}
+			w.run(5 * time.Second)
+			w.expect(w.ann.keep("news"))
+		})
+	}
+}
+
+func TestAFarewellOutlastsASubscriptionThatNoKeeperGot(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.phone.cutOff = true
+	w.bob.throwAway()
+	again := w.bob.phone.join(1)
+	again.subscribeOffline("bob")
+	again.phone.Wake(w.now)
+	again.throwAway()
+	again.phone.cutOff = false
+	w.run(time.Minute)
+	w.ann.keep("news")
+	w.expect()
+}
