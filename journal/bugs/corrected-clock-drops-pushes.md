@@ -5,4 +5,5 @@
 - **Cause.** What a subscriber was owed, and a message's age, went by the wall clock alone.
 - **Fix.** A subscriber is also owed all that follows its place in the log. The steady clock bounds the age of what is new.
 - **Test.** `TestAKeepersCorrectedClockLosesNoPush` and `TestAClockThatJumpsAheadLosesNoPush`, seen to fail.
-- **Cost.** None.
+- **A second form** showed in a recorded run (seed 7205). A keeper restarted with its clock ahead, found a fresh message too old, and told its siblings that all was pushed. It now says that it only found it old, and each goes by its own clock. `TestAKeeperThatStartsWithItsClockAheadLosesNoPush`, seen to fail.
+- **Cost.** None. If all three restart with their clocks over an hour ahead, that looks like a long outage, and what waited is not pushed.

@@ -154,3 +154,32 @@ func TestAnAttachPushesNoOldHistory(t *testing.T) {
 		t.Errorf("the pushes are %v", w.taken)
 	}
 }
+
+func TestAKeeperThatStartsWithItsClockAheadLosesNoPush(t *testing.T) {
+	for _, restarts := range []int{1, fleet.Seats} {
+		w := newPushWorld(t)
+		w.outcomes["bob"] = push.Later
+		id := w.ann.keep("news")
+		w.run(time.Second)
+		clear(w.outcomes)
+		for seat, k := range w.seats[:restarts] {
+			k.skew = []time.Duration{2 * time.Hour, 2 * time.Hour, 0}[seat]
+			k.start()
+		}
+		w.pushedWithin(20*time.Second, id)
+	}
+}
+
+func TestARefilledKeeperPushesNothingThatBothSiblingsFindOld(t *testing.T) {
+	w := newPushWorld(t)
+	id := w.pushedWithin(time.Second, w.ann.keep("old news"))
+	for _, k := range w.seats {
+		k.skew = 2 * time.Hour
+		k.start()
+	}
+	for _, k := range w.seats {
+		w.run(20 * time.Second)
+		k.wipe()
+	}
+	w.expect(id)
+}

@@ -14,6 +14,10 @@ type dating struct {
 	// The log up to oldEnd had all reached some keeper by oldAt.
 	oldEnd uint64
 	oldAt  mono.Time
+	// expired is the end up to which only this keeper's clock has said that the log is too old to push.
+	expired uint64
+	// startEnd is where the log ended at its start.
+	startEnd uint64
 	// The log after newAfter has come since newAt. Seen is its end at the last tick.
 	newAfter, seen uint64
 	newAt          mono.Time

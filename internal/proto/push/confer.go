@@ -29,7 +29,7 @@ const (
 
 // The first byte of a question. The first release with keepers leaves out what is in brackets.
 //
-//	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms)
+//	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms | or finds it too old[1])
 //	2 | first row | digests[8] | (scope)            answer: next row | rows
 //	(3)                                             answer: too many[1] | the hashes[8] of the rows that may be owed reminders
 const askStage, askRows, askUnheeded = 1, 2, 3
@@ -64,6 +64,8 @@ type sibling struct {
 	// stage is its last answer, to a question that was put when the log ended at end.
 	stage stage
 	end   uint64
+	// expired is the last such end that it has found too old to push.
+	expired uint64
 	// copied is true once this keeper has had all its rows, and alike while their tables are known to be the same.
 	copied, alike bool
 }
@@ -193,9 +195,14 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 	p.ask(now, seat, binary.BigEndian.AppendUint64(question, own[allRows]), func(now mono.Time, r *wire.Reader) {
 		s, at := &p.siblings[seat], stage(r.Byte())
 		theirs, of := widest(r.Uint64(), r)
-		finished := r.Len() > 0
+		finished, age := r.Len() > 0, time.Duration(r.Count(int(stale.Milliseconds())))*time.Millisecond
+		if r.Byte() == 1 { // its clock may have been set, so it takes both siblings' to date what this keeper has copied
+			self, _ := p.channel.Seat()
+			s.expired, p.siblings[max(self, 0)].expired = end, end
+			finished = end > p.startEnd && !slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return s.expired != end })
+		}
 		if finished {
-			p.learnAge(end, now.Add(-time.Duration(r.Count(int(stale.Milliseconds())))*time.Millisecond))
+			p.learnAge(end, now.Add(-age))
 		}
 		note := func(now mono.Time) {
 			if s.alike = theirs == p.table.digest(of); s.alike && finished {
@@ -280,6 +287,10 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	answer := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest(latestRows)), p.table.digest(allRows))
 	if at == pushed && len(p.table.rows) > 0 {
 		answer = binary.AppendUvarint(answer, uint64(p.age(now, p.channel.End()).Milliseconds()))
+		if p.expired > 0 && p.expired == p.channel.End() {
+			answer[0] = byte(holding)
+			answer = append(answer, 1)
+		}
 	}
 	if !alike {
 		answer[0], p.siblings[seat].alike = byte(min(at, holding)), false

@@ -144,7 +144,8 @@ type Pusher struct {
 func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
 	p := &Pusher{channel: channel, sender: sender, due: now, saving: saving{filed: -1}}
 	p.startedAt, p.sweptAt, p.laggingSince, p.outAt = now, mono.LongAgo, mono.Never, mono.Never
-	p.newAfter, p.seen, p.newAt = channel.End(), channel.End(), now
+	p.startEnd = channel.End()
+	p.newAfter, p.seen, p.newAt = p.startEnd, p.startEnd, now
 	for _, row := range rows {
 		r := wire.NewReader(row)
 		if s := readSubscription(&r); r.Err() == nil {

@@ -123,6 +123,9 @@ func (p *Pusher) catchUp(now mono.Time, row *subscriber) {
 func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 	news := p.gather(now, after, upTo)
 	if len(news) == 0 {
+		if p.age(now, upTo) >= stale {
+			p.expired = upTo
+		}
 		return
 	}
 	p.notices, p.noticed, p.sweptAt, p.reached, p.partial, p.standbyUntil = news, upTo, now, false, false, 0
