@@ -6,10 +6,38 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // fileRetry is how soon a read or a write that has failed is tried again.
 const fileRetry = time.Second
+
+// byDevice begins the file. Keepers that know no marks skip it, and drop it at their first write.
+const byDevice = "by device"
+
+// inForce returns a file's rows. If such a keeper has written it, each key's latest has replaced the others.
+func inForce(file [][]byte) (rows [][]byte) {
+	if len(file) > 0 && string(file[0]) == byDevice {
+		return file[1:]
+	}
+	t := tableOf(file)
+	for _, row := range t.rows {
+		if row.hash == t.latest(row.Device) {
+			rows = append(rows, row.Append(nil))
+		}
+	}
+	return rows
+}
+
+func tableOf(rows [][]byte) (t table) {
+	for _, row := range rows {
+		r := wire.NewReader(row)
+		if s := readSubscription(&r); r.Err() == nil {
+			t.merge(s)
+		}
+	}
+	return t
+}
 
 // saving is the state of the table's file.
 type saving struct {
@@ -38,7 +66,7 @@ func (p *Pusher) tickFile(now mono.Time) {
 		// Siblings answer only once they have read their own files.
 		if rows, err := p.channel.Load(); err == nil || !p.unaware() {
 			p.unread = nil
-			p.TakeRows(now, slices.Concat(rows...))
+			p.TakeRows(now, slices.Concat(inForce(rows)...))
 		} else {
 			p.retryAt = now.Add(fileRetry)
 		}
@@ -57,7 +85,7 @@ func (p *Pusher) save() {
 	rows, waiting := p.unsaved, p.waiting
 	anew := p.filed < 0 || p.filed > 2*len(p.table.rows)+64
 	if anew {
-		rows, p.filed = nil, 0
+		rows, p.filed = [][]byte{[]byte(byDevice)}, 0
 		for _, row := range p.table.rows {
 			rows = append(rows, row.Append(nil))
 		}

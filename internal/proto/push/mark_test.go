@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -81,4 +82,23 @@ func FuzzCalls(f *testing.F) {
 			t.Error("the digest is not that of the rows")
 		}
 	})
+}
+
+// filing is a keeper that remembers its file.
+type filing struct {
+	conferee
+	file [][]byte
+}
+
+func (f *filing) Save(rows [][]byte, _ bool, _ func(mono.Time, error)) { f.file = rows }
+
+func TestAnOlderKeepersFileYieldsOnlyEachKeysLatestRow(t *testing.T) {
+	rows, f := [][]byte{row(10, "a", Mark{}), row(20, "b", Mark{Unit: 1})}, new(filing)
+	if p := New(1, f, nil, rows); len(p.table.rows) != 1 || p.table.rows[0].target.Endpoint != "b" {
+		t.Errorf("an older keeper's file yields %d rows", len(p.table.rows))
+	}
+	New(1, f, nil, nil).TakeRows(1, slices.Concat(rows...))
+	if p := New(1, f, nil, f.file); len(p.table.rows) != 2 {
+		t.Errorf("its own file yields %d rows", len(p.table.rows))
+	}
 }

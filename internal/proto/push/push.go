@@ -142,16 +142,10 @@ type Pusher struct {
 
 // New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
 func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
-	p := &Pusher{channel: channel, sender: sender, due: now, saving: saving{filed: -1}}
+	p := &Pusher{channel: channel, sender: sender, table: tableOf(inForce(rows)), due: now, saving: saving{filed: -1}}
 	p.startedAt, p.sweptAt, p.laggingSince, p.outAt = now, mono.LongAgo, mono.Never, mono.Never
 	p.startEnd = channel.End()
 	p.newAfter, p.seen, p.newAt = p.startEnd, p.startEnd, now
-	for _, row := range rows {
-		r := wire.NewReader(row)
-		if s := readSubscription(&r); r.Err() == nil {
-			p.table.merge(s)
-		}
-	}
 	return p
 }
 
