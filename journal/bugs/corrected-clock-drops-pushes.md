@@ -5,5 +5,5 @@
 - **Cause.** What a subscriber was owed, and a message's age, went by the wall clock alone.
 - **Fix.** A subscriber is also owed all that follows its place in the log. The steady clock bounds the age of what is new.
 - **Test.** `TestAKeepersCorrectedClockLosesNoPush` and `TestAClockThatJumpsAheadLosesNoPush`, seen to fail.
-- **A second form** showed in a recorded run (seed 7205). A keeper restarted with its clock ahead, found a fresh message too old, and told its siblings that all was pushed. It now says that it only found it old, and each goes by its own clock. `TestAKeeperThatStartsWithItsClockAheadLosesNoPush`, seen to fail.
-- **Cost.** None. If all three restart with their clocks over an hour ahead, that looks like a long outage, and what waited is not pushed.
+- **A second form** showed in a recorded run (seed 7205). Two keepers' clocks moved two hours ahead around a power cut, and a message went unpushed until a later restart. By the code, they found it too old, and told the third that all was pushed. A keeper now says that it only found it old. Ages also come from the store, which allows for settings of the clock. `TestAKeeperThatStartsWithItsClockAheadLosesNoPush` and `TestClocksThatWereSetBeforeARestartLoseNoPush`, seen to fail.
+- **Cost.** None. If all three reboot with their clocks over an hour ahead, that looks like a long outage, and what waited is not pushed.

@@ -44,12 +44,15 @@ func (p pushed) Shows(m *wire.Message) bool {
 }
 
 func (p pushed) Newest(after, upTo uint64) (news []push.Entry) {
+	shown := 0
 	for e := range p.backFrom(min(upTo, p.End()), after) {
 		if e.Repeat || e.Message.Erased() || !p.Shows(e.Message) {
 			continue
 		}
-		news = append(news, push.Entry{Index: e.Position.Index, Message: e.Message, Arrived: e.Arrived})
-		if len(news) == newestShown || e.Message.Author != news[0].Message.Author {
+		if shown++; len(news) == 0 || e.Message.Author != news[0].Message.Author {
+			news = append(news, push.Entry{Index: e.Position.Index, Message: e.Message, Arrived: p.Wall().Add(-p.config.Store.Since(e))})
+		}
+		if len(news) == 2 || shown == newestShown {
 			break
 		}
 	}

@@ -183,3 +183,23 @@ func TestARefilledKeeperPushesNothingThatBothSiblingsFindOld(t *testing.T) {
 	}
 	w.expect(id)
 }
+
+func TestClocksThatWereSetBeforeARestartLoseNoPush(t *testing.T) {
+	w := newPushWorld(t)
+	w.outcomes["bob"] = push.Later
+	id := w.ann.keep("news")
+	w.run(time.Second)
+	for _, k := range w.seats {
+		k.skew = 2 * time.Hour
+	}
+	w.run(2 * time.Second)
+	w.bob.phone.Wake(w.now)
+	w.bob.keep("so that they notice")
+	w.bob.phone.Sleep(w.now)
+	w.run(time.Second)
+	clear(w.outcomes)
+	for _, k := range w.seats {
+		k.start()
+	}
+	w.pushedWithin(20*time.Second, id)
+}

@@ -102,7 +102,7 @@ type Channel interface {
 	End() uint64
 	Heads() []wire.ID
 	Had(id wire.ID) bool
-	// Newest returns the last messages between two ends of the log that an app would show, newest first, down to a second author's.
+	// Newest returns the last message between two ends of the log that an app would show, and then the last by another author.
 	Newest(after, upTo uint64) []Entry
 	// Shows is false for a message that has since become void or been redacted.
 	Shows(m *wire.Message) bool
