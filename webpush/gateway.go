@@ -40,7 +40,7 @@ type Gateway struct {
 	base   *url.URL
 	token  string
 	client *http.Client
-	// proxy is the one that HTTPS_PROXY names, or nil. Each request that gets no answer changes whether it is used.
+	// proxy is the one that HTTPS_PROXY names, or nil. Each post that gets no answer changes whether it is used.
 	proxy   *url.URL
 	proxied atomic.Bool
 	kind    kind
@@ -140,9 +140,6 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 		return answer{}, err
 	}
 	request, err := http.NewRequest(http.MethodPost, p.Endpoint, bytes.NewReader(body))
-	if err == nil {
-		err = g.disarm(request.URL)
-	}
 	if err != nil {
 		return answer{}, err
 	}
@@ -153,17 +150,22 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 		"Content-Encoding": {"aes128gcm"}, "Content-Type": {"application/octet-stream"},
 		"Ttl": {timeToLive}, "Urgency": {"high"}, "Topic": {base64.RawURLEncoding.EncodeToString(topic.Sum(nil)[:12])},
 	}
-	return g.do(request)
+	guessed, proxied := g.disarm(request.URL), g.proxied.Load()
+	a, err := g.do(request)
+	if err != nil {
+		g.proxied.Store(!proxied)
+	} else if guessed && a.status/100 == 2 { // an ntfy that works would have answered
+		g.kind.set(isOther)
+	}
+	return a, err
 }
 
 func (g *Gateway) do(request *http.Request) (answer, error) {
 	if g.token != "" {
 		request.Header.Set("Authorization", "Bearer "+g.token)
 	}
-	proxied := g.proxied.Load()
 	response, err := g.client.Do(request)
 	if err != nil {
-		g.proxied.Store(!proxied)
 		return answer{}, err
 	}
 	defer response.Body.Close()

@@ -2,7 +2,6 @@ package webpush
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -16,8 +15,6 @@ import (
 // otherLife is for how long a gateway that has not answered like ntfy is not asked again.
 const otherLife = time.Minute
 
-var errUnknownKind = errors.New("the gateway is too busy to say whether it is ntfy")
-
 // kind is what a gateway has shown itself to be.
 type kind struct {
 	sync.Mutex
@@ -25,37 +22,60 @@ type kind struct {
 	otherAt time.Time
 }
 
+// verdict is what one question has shown of that.
+type verdict uint8
+
+const (
+	unsure verdict = iota
+	isNtfy
+	isOther
+)
+
 // disarm takes from an endpoint at ntfy all parameters but those that mark it as a device's, or log that in.
-func (g *Gateway) disarm(endpoint *url.URL) error {
+// It reports whether it has left some only because the gateway would not say what it is.
+func (g *Gateway) disarm(endpoint *url.URL) (guessed bool) {
 	query, _ := url.ParseQuery(endpoint.RawQuery) // what cannot be read is left out
 	maps.DeleteFunc(query, func(name string, _ []string) bool { return name != "up" && name != "unifiedpush" && name != "auth" })
 	if query.Encode() == endpoint.RawQuery {
-		return nil
+		return false
 	}
-	ntfy, err := g.isNtfy()
-	if ntfy {
+	v := g.kind.get()
+	if v == unsure {
+		v = g.askKind()
+		g.kind.set(v)
+	}
+	if v == isNtfy || v == unsure && query.Has("up") {
 		endpoint.RawQuery = query.Encode()
+		return false
 	}
-	return err
+	return v == unsure
 }
 
-func (g *Gateway) isNtfy() (bool, error) {
-	g.kind.Lock()
-	ntfy, otherAt := g.kind.ntfy, g.kind.otherAt
-	if g.kind.Unlock(); ntfy || time.Since(otherAt) < otherLife {
-		return ntfy, nil
-	}
-	a, err := g.do(&http.Request{Method: http.MethodGet, URL: g.base.JoinPath("v1", "health"), Header: http.Header{}})
-	g.kind.Lock()
-	defer g.kind.Unlock()
-	switch {
-	case err != nil:
-	case a.status == http.StatusTooManyRequests:
-		err = errUnknownKind
+func (g *Gateway) askKind() verdict {
+	switch a, err := g.do(&http.Request{Method: http.MethodGet, URL: g.base.JoinPath("v1", "health"), Header: http.Header{}}); {
+	case err != nil || a.status >= http.StatusBadGateway || a.status == http.StatusUnauthorized || a.status == http.StatusTooManyRequests:
+		return unsure
 	case string(bytes.TrimSpace(a.body)) == `{"healthy":true}`:
-		g.kind.ntfy = true
-	case a.status < http.StatusBadGateway && a.status != http.StatusUnauthorized: // those may hide an ntfy that is down, or lacks the token
-		g.kind.otherAt = time.Now()
+		return isNtfy
 	}
-	return g.kind.ntfy, err
+	return isOther
+}
+
+func (k *kind) get() verdict {
+	k.Lock()
+	defer k.Unlock()
+	if k.ntfy {
+		return isNtfy
+	} else if time.Since(k.otherAt) < otherLife {
+		return isOther
+	}
+	return unsure
+}
+
+func (k *kind) set(v verdict) {
+	k.Lock()
+	defer k.Unlock()
+	if k.ntfy = k.ntfy || v == isNtfy; v == isOther {
+		k.otherAt = time.Now()
+	}
 }

@@ -28,3 +28,16 @@ func TestAnEndpointGivesNtfyNoOrdersAndKeepsItsQueryElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatDropsOtherRequestsGetsItsPushes(t *testing.T) {
+	_, post := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost || r.URL.RawQuery != "t=abc" && r.URL.RawQuery != "up=1" {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	for _, query := range []string{"up=1&title=hi", "t=abc"} {
+		if result := post("/bob?"+query, nil); result.Outcome != push.Sent {
+			t.Error(query, result)
+		}
+	}
+}
