@@ -116,7 +116,10 @@ func (g *Guest) owesWord() bool {
 	return g.Subscribed() && (s.Fleet.Pending || s.Fleet.Told.Unsure || s.Departing || g.resumes() || g.mutes() && !s.Fleet.Told.Muted)
 }
 
-func (g *Guest) mutes() bool { return g.wantsPushes() && g.config.Settings.Paused }
+// mutes leaves out a pause that the disk has refused, since a restart would forget to end it.
+func (g *Guest) mutes() bool {
+	return g.wantsPushes() && g.config.Settings.Paused && (g.config.Writer.SettingsErr() == nil || g.config.Settings.Fleet.Told.Muted)
+}
 
 func (g *Guest) resumes() bool {
 	return g.wantsPushes() && !g.config.Settings.Paused && g.config.Settings.Fleet.Told.MayBeMuted

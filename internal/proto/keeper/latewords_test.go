@@ -101,3 +101,21 @@ func TestAFarewellOutlastsASubscriptionThatNoKeeperGot(t *testing.T) {
 	w.ann.keep("news")
 	w.expect()
 }
+
+func TestAPauseMutesOnlyOnceItIsStored(t *testing.T) {
+	for _, killed := range []bool{true, false} {
+		w := newPushWorld(t)
+		w.bob.phone.disk.SetFull(true)
+		w.bob.phone.Wake(w.now)
+		w.bob.pause(true)
+		if w.bob.phone.disk.SetFull(false); killed {
+			w.bob.phone.start()
+		}
+		w.run(time.Minute)
+		w.bob.phone.Sleep(w.now)
+		w.ann.keep("news")
+		if w.run(5 * time.Second); w.posts > 0 != killed {
+			t.Errorf("killed: %v, and there are %d posts", killed, w.posts)
+		}
+	}
+}
