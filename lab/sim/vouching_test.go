@@ -61,6 +61,24 @@ func TestAServerVouchesAgainAWhileAfterItsIntroducerIsBack(t *testing.T) {
 	s.within(5*time.Second, "a Sync ends", push(s, phones[0]))
 }
 
+func TestAServerThatWasCutOffVouchesOnceItHasMetEachMember(t *testing.T) {
+	s := newStory(t, setting{noLoss: true})
+	server, phones := asleepBesideServer(s, 3)
+	s.cut(server)
+	s.wait(3 * time.Minute)
+	s.heal()
+	s.wait(15 * time.Second)
+	for i, p := range phones {
+		p.wake()
+		p.sync()
+		s.wait(3 * time.Second)
+		s.expect(server.channel.IsWitness(server.clock) == (i == len(phones)-1), "only the last phone makes it a witness: it has met %d", i+1)
+		p.sleep()
+		s.wait(time.Second)
+	}
+	s.within(5*time.Second, "a Sync ends", push(s, phones[0]))
+}
+
 func TestAMessageThatHasReturnedIsInTheOutbox(t *testing.T) {
 	s, people, ids := forgotten(t, 3, (*person).backUp)
 	ann := people[0]

@@ -72,6 +72,9 @@ type proof struct {
 	witnessAt mono.Time
 	// awaitsServer is true while only the time has ended the app's round, and a server is still being dialled.
 	awaitsServer bool
+	// met holds the members that have answered a server since it was back from a cut, at backAt. That is 0 unless it waits for more.
+	met    []*mesh.Peer
+	backAt mono.Time
 }
 
 func noProof() proof {
@@ -133,7 +136,7 @@ func (s *Syncer) lostLastLink(now mono.Time) {
 	s.LostTouch(now)
 	s.stayed, s.excused = before.stayed || before.witnessAt <= now, before.excused
 	if s.member.Public() && now.Sub(before.serverLostAt) > witnessAfter {
-		s.witnessAt = before.witnessAt
+		s.witnessAt, s.met, s.backAt = before.witnessAt, before.met, before.backAt
 	}
 }
 
@@ -143,13 +146,31 @@ func (s *Syncer) noticeCut(now mono.Time, newcomer *mesh.Peer) {
 	at, until := s.member.CutOffAt()
 	heard := func(p *mesh.Peer) bool { return p != newcomer && p.Heard > at }
 	if at > s.inTouchAt && s.member.Public() && !slices.ContainsFunc(s.member.Peers(), heard) {
-		if until != mono.Never {
-			until = until.Add(witnessAfter)
+		if s.met, s.backAt = nil, 0; until != mono.Never {
+			until, s.backAt = until.Add(witnessAfter), now
 		}
 		s.witnessAt, s.stayed, s.linkedAt = max(s.witnessAt, until), false, now
 		s.Request(now)
 	}
 	s.inTouchAt = now
+}
+
+// meet takes an answer that counts. Once every member has given one, a server has all that it can have missed in its cut,
+// though they were never there together.
+func (s *Syncer) meet(now mono.Time, q *question) {
+	unmet := func(p *mesh.Peer) bool {
+		return !slices.ContainsFunc(s.met, func(met *mesh.Peer) bool { return met.Contact().ID == p.Contact().ID })
+	}
+	if s.backAt == 0 || q.since < s.backAt || s.Witness(now) || len(s.met) == frame.MaxNames || !unmet(q.to) {
+		return
+	}
+	met := append(slices.Clip(s.met), q.to)
+	all, known := s.member.AbsentAmong(met)
+	if !known {
+		s.roundDue = min(s.roundDue, now.Add(patience/4))
+	} else if s.met = met; all && !slices.ContainsFunc(s.member.Peers(), unmet) {
+		s.witnessAt, s.met, s.backAt = now, nil, 0
+	}
 }
 
 // repeat begins another round. If only the status waits for a witness, it does so only among a few members that are all

@@ -34,6 +34,8 @@ type Member interface {
 	Unreached() bool
 	// Everyone reports whether the neighbours are known to be all the other members.
 	Everyone() bool
+	// AbsentAmong reports whether each absent member had one of those links. That is known once the neighbours have shown their rolls.
+	AbsentAmong(former []*mesh.Peer) (all, known bool)
 	// Public reports whether any member can dial this one.
 	Public() bool
 	// MissesServer reports whether a public member, or one that the invite names, has no link.

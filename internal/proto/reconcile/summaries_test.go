@@ -36,14 +36,16 @@ func (t *teller) Noting(*mesh.Peer) bool { return false }
 
 func (t *teller) LastMessages(id wire.ID) []wire.ID { return t.packed[id] }
 
-func (t *teller) DurableHeads() []wire.ID         { return t.heads }
-func (t *teller) Floor() uint64                   { return 0 }
-func (t *teller) Delivered(id wire.ID) bool       { return t.had[id] || slices.Contains(t.heads, id) }
-func (t *teller) Settled(id wire.ID) bool         { return t.Delivered(id) }
-func (t *teller) Unreached() bool                 { return t.unreached }
-func (t *teller) Everyone() bool                  { return !t.unreached && !t.crowd }
-func (t *teller) Public() bool                    { return t.public }
-func (t *teller) MissesServer() bool              { return false }
+func (t *teller) DurableHeads() []wire.ID                    { return t.heads }
+func (t *teller) Floor() uint64                              { return 0 }
+func (t *teller) Delivered(id wire.ID) bool                  { return t.had[id] || slices.Contains(t.heads, id) }
+func (t *teller) Settled(id wire.ID) bool                    { return t.Delivered(id) }
+func (t *teller) Unreached() bool                            { return t.unreached }
+func (t *teller) Everyone() bool                             { return !t.unreached && !t.crowd }
+func (t *teller) Public() bool                               { return t.public }
+func (t *teller) MissesServer() bool                         { return false }
+func (t *teller) AbsentAmong([]*mesh.Peer) (all, known bool) { return false, false }
+
 func (t *teller) CutOffAt() (at, until mono.Time) { return 0, 0 }
 func (t *teller) ToAsk() []*mesh.Peer             { return t.peers }
 func (t *teller) Peers() []*mesh.Peer             { return t.peers }
