@@ -38,8 +38,7 @@ type Seats interface {
 
 // Member is the keeper as a member of the channel.
 type Member interface {
-	visit.Log
-	visit.Incomplete
+	visit.Member
 	// Now returns the time of the input that is being handled, and Touch has Deadline looked at after that.
 	Now() mono.Time
 	Touch()
@@ -84,6 +83,7 @@ type Channel struct {
 
 	desk   *visit.Desk // nil until a visitor has come
 	growth flow.Meter
+	copier *visit.Copier // or nil
 	// recoverers holds the neighbours that last said that they are recovering.
 	recoverers []*mesh.Peer
 	summoning
@@ -153,14 +153,18 @@ func (c *Channel) Deadline() mono.Time {
 	if c.desk != nil {
 		due = c.desk.Deadline()
 	}
+	if c.copier != nil {
+		due = min(due, c.copier.Deadline())
+	}
 	if c.pusher != nil {
 		due = min(due, c.pusher.Deadline())
 	}
 	return due
 }
 
-// TickDesk answers the visitors that wait, as far as it can.
+// TickDesk answers the visitors that wait, as far as it can, and goes on copying from the siblings.
 func (c *Channel) TickDesk(now mono.Time) {
+	c.tickCopier(now)
 	if c.desk != nil && c.desk.Deadline() <= now {
 		c.desk.Tick(now)
 	} else if c.desk != nil {
@@ -186,8 +190,11 @@ func (c *Channel) Committed(now mono.Time) {
 	}
 }
 
-// Close ends the pushes.
+// Close ends the copying and the pushes.
 func (c *Channel) Close() {
+	if c.copier != nil {
+		c.copier.Stop()
+	}
 	if c.closed = true; c.pusher != nil {
 		c.pusher.Close()
 	}
