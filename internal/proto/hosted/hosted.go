@@ -57,6 +57,8 @@ type Member interface {
 	// TakeDeposit and RefusesDeposit are those of a visit.Shelf.
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	RefusesDeposit() fleet.Refusal
+	// Packing reports whether a deposited message waits for its bundle.
+	Packing(id wire.ID) bool
 	Summoner
 }
 

@@ -58,6 +58,11 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	}
 }
 
+// Holds reports whether a message waits to be packed.
+func (p *Packer) Holds(id wire.ID) bool {
+	return slices.ContainsFunc(p.unpacked, func(d deposit) bool { return d.ID == id })
+}
+
 // Deadline returns when Tick is next due.
 func (p *Packer) Deadline() mono.Time {
 	if len(p.unpacked) == 0 {
