@@ -45,7 +45,7 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 
 // AddNode adds the files that belong to no channel, the key last.
 func (c *Copy) AddNode() error {
-	err := errors.Join(c.addFormer(), c.addLine(), c.add(nodeFiles...), c.require(keyFile))
+	err := errors.Join(c.addFormer(), c.addFarewells(), c.addLine(), c.add(nodeFiles...), c.require(keyFile))
 	// The copy's settings are of this version, even if a full disk has kept the folder's key from being renewed.
 	if seed, unread := smallfile.Peek(c.fs, keyFile); err == nil && unread == nil {
 		c.images[len(c.images)-1] = store.SmallImage(keyFile, seed)

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/smallfile"
 )
@@ -129,6 +130,17 @@ func LoadFarewells(fsys disk.FS, oldest time.Time) (all []Farewell) {
 		}
 	}
 	return all
+}
+
+// addFarewells reads them at once, since they are deleted while the node works.
+func (c *Copy) addFarewells() error {
+	files, err := farewellFiles(c.fs)
+	for _, file := range files {
+		if data, unread := smallfile.Peek(c.fs, file); unread == nil { // a bad one must not fail every backup
+			c.images = append(c.images, store.SmallImage(file, data))
+		}
+	}
+	return err
 }
 
 // RemoveFarewell deletes one that is no longer owed.

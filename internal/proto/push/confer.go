@@ -271,7 +271,7 @@ func (p *Pusher) askRows(now mono.Time, seat int, from uint64, of scope, done fu
 
 // Confer answers a sibling's question.
 func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
-	if p.unread != nil {
+	if p.unread != nil || p.idle {
 		return nil
 	}
 	r := wire.NewReader(question)

@@ -131,6 +131,8 @@ type Pusher struct {
 	sender  *Sender
 	table   table
 	due     mono.Time
+	// idle is true on a keeper that has no gateway for now.
+	idle bool
 
 	saving
 	conferring
@@ -149,11 +151,14 @@ func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher 
 	return p
 }
 
-// Open is New with the rows of the channel's file.
+// Open is New with the rows of the channel's file. With no sender, the pusher only keeps those up to date, and is nil if there are none.
 func Open(now mono.Time, channel Channel, sender *Sender) *Pusher {
 	rows, err := channel.Load()
+	if sender == nil && len(rows) == 0 {
+		return nil
+	}
 	p := New(now, channel, sender, rows)
-	p.unread = err
+	p.unread, p.idle = err, sender == nil
 	return p
 }
 
@@ -171,9 +176,10 @@ func (p *Pusher) wake(now mono.Time) {
 func (p *Pusher) Tick(now mono.Time) {
 	p.due = mono.Never
 	p.noteGrowth(now)
-	p.tickFile(now)
-	p.tickConference(now)
-	p.tickSweep(now)
+	if p.tickFile(now); !p.idle {
+		p.tickConference(now)
+		p.tickSweep(now)
+	}
 }
 
 // barred reports whether no push may be made for now. The pusher then looks again soon.

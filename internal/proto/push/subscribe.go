@@ -37,9 +37,12 @@ func (r Rider) Append(b []byte) []byte {
 // Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
 // Only the device may try again with that: it alone can tell a request that came late from one that a wrong clock has dated.
 func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
-	if row, refusal := p.receive(now, device, encoded); refusal != 0 {
+	switch row, refusal := p.receive(now, device, encoded); {
+	case refusal != 0:
 		done(refusal, 0)
-	} else {
+	case row.live() && (p.idle || !p.sender.gateway.Accepts(row.target)):
+		done(fleet.BadEndpoint, 0)
+	default:
 		p.write(now, row, maxSkew, done)
 	}
 }
@@ -113,8 +116,6 @@ func (p *Pusher) refuses(row *subscriber) fleet.Refusal {
 		renews = renews || row.follows(other)
 	}
 	switch {
-	case row.live() && !p.sender.gateway.Accepts(row.target):
-		return fleet.BadEndpoint
 	case p.unread != nil:
 		return fleet.Broken
 	case !row.live():

@@ -239,6 +239,9 @@ func (p *Pusher) conclude(now mono.Time, row *subscriber, to word, result Result
 
 // Close ends the pushes and the calls of a channel that the keeper no longer has.
 func (p *Pusher) Close() {
+	if p.idle {
+		return
+	}
 	p.queue, p.deferred, p.failed, p.notices = nil, nil, nil, nil
 	p.sender.line = slices.DeleteFunc(p.sender.line, func(other *Pusher) bool { return other == p })
 	for _, s := range p.siblings {

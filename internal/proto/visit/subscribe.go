@@ -99,7 +99,7 @@ func (s *subscription) outcome(now mono.Time, e *Errand, accepted bool, refusal 
 		return !slices.Contains(e.accepted[:], false) || now.Sub(s.acceptedAt) >= staleFor, 0
 	case accepted: // but the first seat pushes, and would go by its old table until it heard from the others
 		return e.stuck || first.call == nil || first.refusal != 0 || e.failing(0), 0
-	case s.manner >= Amending && e.count(fleet.BadEndpoint, fleet.TooManyDevices, fleet.NotUnderstood) < fleet.Quorum:
+	case s.manner >= Amending && e.count(fleet.TooManyDevices, fleet.NotUnderstood) < fleet.Quorum:
 		return s.amended(e)
 	case e.stuck && e.count(fleet.Barred) > 0 && !slices.Contains(e.accepted[:], true):
 		return false, fleet.Barred
