@@ -65,7 +65,7 @@ func (c *Channel) trim() {
 		c.planUpkeep(history.ReadingTime)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.node.budget.LogLimit(c.store, c.settings.RetainBytes, c.owned.Bytes()), Age: max(c.settings.RetainAge, c.settings.RetainAge+grace),
+		Bytes: c.node.budget.LogLimit(c.store, c.horizon.ByteLimit(), c.owned.Bytes()), Age: max(c.settings.RetainAge, c.settings.RetainAge+grace),
 		UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
 	}))
 	c.proveLog()

@@ -44,6 +44,7 @@ type Horizon struct {
 	refetched []*wire.Bundle
 	low       lowBranch
 	holes     holes
+	siblings  siblingTops
 }
 
 // New returns the horizon of a store.

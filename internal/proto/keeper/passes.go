@@ -161,6 +161,7 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 // RefusesDeposit implements engine.Keeper.
 func (k *Keeper) RefusesDeposit(channel *engine.Channel) fleet.Refusal {
 	c, policy := k.channels[channel.ID()], k.List().Policy
+	k.quotas.resize(&c.tenant, channel.DiskBytes()) // one commit may log a whole parked branch
 	refusal := k.quotas.refuses(policy, c.tenant)
 	for i := 0; refusal != 0 && i < len(c.passes); i++ {
 		if k.quotas.refusesMove(policy, c.tenant, c.passes[i]) == 0 {

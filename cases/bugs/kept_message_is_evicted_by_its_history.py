@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""A channel has 1.5 MB of history, which Cay holds. While she sleeps, Ann, who keeps only 100 KB, attaches a fleet with `--retain-bytes 600KB`. Ann and Bob sync and sleep.
+Cay writes one line, waits until it is kept, and sleeps. Nobody writes anything more. Bob wakes 3 s later.
+Right (docs/keepers.md: "the oldest messages go"; V2, V3, Y4): his Sync brings the line. With `control` the limit is raised to 6 MB first."""
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
+from fleet import *
+
+def case(net):
+    fleet, (cay, bob) = Fleet(net), net.members(2)
+    ann = Node(net).start().join(cay, retain_bytes=100_000)
+    sizes = lambda: [k["status"]["bytes"] for k in json.loads(fleet.command("status", "--json"))["keepers"]]
+    fleet.command("set", "--retain-bytes", "600KB"), linked([ann, bob, cay]), bob.join(cay, retain_bytes=100_000)
+    chatter(cay, 300, 5000, [ann, bob], rate=50), sleep(4)
+    assert ann.status()["trimmed"] and bob.status()["trimmed"], "not trimmed"
+    cay.ok("POST", "/v1/node/sleep"), fleet.attach(ann)
+    first = ann.send("we have keepers now")
+    assert until(lambda: kept(ann, first), 70), "not kept"
+    bob.ok("POST", "/sync?by=keepers"), bob.ok("POST", "/v1/node/sleep")
+    invite, before = ann.invite(), sizes()
+    ann.ok("POST", "/v1/node/sleep")
+    if "control" in sys.argv:
+        fleet.command("set", "--retain-bytes", "6MB")
+    news = cay.join(invite).send("news")
+    cay.ok("POST", "/v1/node/wake")
+    assert until(lambda: kept(cay, news), 40), "the news is not kept"
+    cay.ok("POST", "/v1/node/sleep")
+    sleep(3), bob.ok("POST", "/v1/node/wake")
+    status, reply = bob.call("POST", "/sync?by=keepers&wait=60", timeout=70)
+    return bob.has(news), f"Bob's Sync got {status} {reply.get('error', '')}; he has the news: {bob.has(news)}; {bob.brief()}; the keepers held {before} bytes, and now {sizes()}"
+
+launch(case)

@@ -1,0 +1,62 @@
+package horizon
+
+import (
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// The history that fills a keeper's hole enters its log after newer messages. Neither its byte limit nor its quota may take
+// that backfill for what it would be by its place in the log, or by its height.
+
+// entryCost is more than a bundle, or a message in it, takes in a log beyond its bytes.
+const entryCost = 48
+
+func (h *Horizon) backfills(id wire.ID) bool { return id.Height < h.store.Waived().LateUnder }
+
+// Delivered follows the delivery of a bundle.
+func (h *Horizon) Delivered(b *wire.Bundle, amend Amend) {
+	if h.DropCited(b, amend); !h.keeps() || !h.backfills(b.ID) {
+		return
+	}
+	next := folder.Backfill{Bytes: h.backfill() + int64(len(b.Raw)+entryCost*(1+len(b.Messages))), Until: h.store.End().Index + 1}
+	amend(func(s *folder.Settings) { s.Backfill = next })
+}
+
+// backfill returns the bytes of it that may still follow newer messages.
+func (h *Horizon) backfill() int64 {
+	if h.store.First().Index >= h.settings.Backfill.Until {
+		return 0
+	}
+	return h.settings.Backfill.Bytes
+}
+
+// ByteLimit returns that of the log, or 0. The log is trimmed from its start, so backfill counts only once the newer messages
+// before it have gone.
+func (h *Horizon) ByteLimit() int64 {
+	if h.settings.RetainBytes <= 0 {
+		return 0
+	}
+	return h.settings.RetainBytes + h.backfill()
+}
+
+// siblingTops holds the greatest heights of the siblings' heads that a keeper has lacked: of backfill, and of the rest.
+type siblingTops struct{ backfill, rest uint64 }
+
+func (h *Horizon) siblingTop(id wire.ID) *uint64 {
+	if h.backfills(id) {
+		return &h.siblings.backfill
+	}
+	return &h.siblings.rest
+}
+
+// SiblingHas takes a sibling's heads.
+func (h *Horizon) SiblingHas(heads []wire.ID) {
+	for _, id := range heads {
+		if top := h.siblingTop(id); !h.store.Has(id) {
+			*top = max(*top, id.Height)
+		}
+	}
+}
+
+// SiblingMayHave reports whether a keeper logs id past its quota, since a sibling may have given a receipt for it.
+func (h *Horizon) SiblingMayHave(id wire.ID) bool { return id.Height <= *h.siblingTop(id) }

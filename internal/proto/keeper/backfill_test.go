@@ -1,0 +1,115 @@
+package keeper_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// trimmedHole has Ann attach a fleet to a channel of which she has trimmed a megabyte. Cay holds that, and sleeps.
+func trimmedHole(w *world, policy fleet.Policy) (ann, cay member) {
+	w.change(func(l *fleet.List) { l.Policy = policy })
+	cay = w.join(1)
+	ann = guestOf(cay, engine.Settings{})
+	ann.configure(func(s *engine.Settings) { s.RetainBytes = 50_000 })
+	for range 100 {
+		id := cay.send(strings.Repeat("a", 10_000))
+		w.within(time.Minute, "the message", func() bool { return ann.Had(id) })
+	}
+	w.run(5 * time.Second)
+	w.sleep(cay)
+	must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
+	first := ann.send("we have keepers now")
+	w.within(2*time.Minute, "the keeping", func() bool { return ann.Kept(first) })
+	return ann, cay
+}
+
+func (m member) fillHoles() {
+	w := m.phone.w
+	m.phone.Wake(w.now)
+	must(0, m.attach(w.pass(fleet.Admission{Account: "app"})))
+	m.Sync(w.now)
+	w.run(time.Minute)
+}
+
+func TestOldHistoryDoesNotPushOutNewerMessages(t *testing.T) {
+	w := newWorld(t)
+	ann, cay := trimmedHole(w, fleet.Policy{RetainBytes: 300_000})
+	news, kept := ann.keep("news"), w.keepers[0].Channel(ann.ID())
+	if cay.fillHoles(); kept.Bundle(news) == nil || kept.DiskBytes() < 1e6 {
+		t.Fatalf("the keeper holds %d bytes, and of the news %v", kept.DiskBytes(), kept.Bundle(news))
+	}
+	for range 50 {
+		ann.keep(strings.Repeat("b", 10_000))
+	}
+	for i := 0; i < 100 && kept.DiskBytes() > 500_000; i++ {
+		ann.keep(strings.Repeat("b", 10_000))
+		w.run(time.Second)
+	}
+	if kept.DiskBytes() > 500_000 {
+		t.Errorf("the keeper still holds %d bytes", kept.DiskBytes())
+	}
+}
+
+func TestOldHistoryDoesNotPassAQuota(t *testing.T) {
+	w := newWorld(t)
+	ann, cay := trimmedHole(w, fleet.Policy{ChannelBytes: 300_000})
+	for _, k := range w.keepers {
+		k.Channel(ann.ID()).Lacking([]wire.ID{{Height: 102}}) // as after a sibling's poll
+	}
+	cay.fillHoles()
+	for i, k := range w.keepers {
+		if held := k.Channel(ann.ID()).DiskBytes(); held > 500_000 {
+			t.Errorf("keeper %d holds %d bytes", i, held)
+		}
+	}
+}
+
+func TestAVisitorHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
+	w := newWorld(t)
+	ann, bob, cat := w.attached(1), w.attached(1), w.attached(1)
+	ann.keep("welcome")
+	w.run(time.Minute)
+	w.sleep(bob)
+	for _, k := range w.keepers {
+		k.Node = nil
+	}
+	id := ann.send("in the outage")
+	w.run(30 * time.Second)
+	cat.phone.Node = nil
+	ann.configure(func(s *engine.Settings) { s.RetainAge = time.Second })
+	w.within(2*time.Minute, "the trimming", func() bool { return ann.Bundle(id) == nil })
+	w.sleep(ann)
+	for _, k := range w.keepers {
+		k.start()
+	}
+	for range 80 {
+		ann.blink()
+		if bob.blink(); slices.Contains(bob.Status().Missing, id) {
+			return
+		}
+	}
+	t.Error("Bob is not told")
+}
+
+func TestAVisitorAnswersAMemberThatHasNotHeardOfTheFleet(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	id := ann.keep("welcome")
+	w.run(time.Minute)
+	w.sleep(ann)
+	bob := guestOf(ann, engine.Settings{})
+	for range 10 {
+		w.sleep(bob)
+		bob.wakeUp(false)
+		if ann.blink(); bob.Had(id) {
+			return
+		}
+	}
+	t.Error("Bob has not got in")
+}
