@@ -90,16 +90,15 @@ type Channel struct {
 	recoverers []*mesh.Peer
 	summoning
 
-	pusher *push.Pusher // nil without a gateway
+	pusher *push.Pusher // nil with no gateway and no subscriptions
 	// filed is the size of the files of the subscriptions.
 	filed int64
 }
 
-// Open returns one. With a sender it reads the channel's subscriptions, and pushes.
+// Open returns one. It reads the channel's subscriptions, and with a sender it pushes.
 func Open(config Config, member Member, sender *push.Sender) *Channel {
 	c := &Channel{config: config, member: member}
-	if sender != nil {
-		c.pusher = push.Open(member.Now(), pushed{c}, sender)
+	if c.pusher = push.Open(member.Now(), pushed{c}, sender); c.pusher != nil {
 		member.Touch()
 	}
 	return c
