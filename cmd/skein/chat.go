@@ -84,7 +84,7 @@ func (c *chatCommand) Run(ctx context.Context, parsed *kong.Context) (err error)
 		}
 	}
 	room := chat.Room{
-		Console: console, Channel: channel, Self: node.Key(), Name: c.Name,
+		Console: console, Channel: channel, Self: node.Key(), Name: c.Name, Dir: c.Dir,
 		History: c.History, Wait: c.Wait, Follow: c.Follow, GiveUp: c.GiveUp, Founded: founded, OwnerKey: c.owner,
 	}
 	return room.Run(ctx)

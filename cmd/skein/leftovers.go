@@ -49,6 +49,6 @@ func (c *chatCommand) sendFrom(ctx context.Context, folders, dir string, id skei
 		_, _ = node.Join(*inv) // it only adds whom to dial
 	}
 	fmt.Fprintf(os.Stderr, "* first sending what an earlier chat saved in %s\n", dir)
-	room := chat.Room{Console: chat.Console{Notes: os.Stderr}, Channel: channel}
+	room := chat.Room{Console: chat.Console{Notes: os.Stderr}, Channel: channel, Self: node.Key(), Dir: dir}
 	room.SendSaved(ctx)
 }

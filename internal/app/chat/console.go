@@ -31,6 +31,8 @@ type Console struct {
 	Out, Notes io.Writer
 	// Interactive is whether a person is typing, so that a line may be a command.
 	Interactive bool
+	// Pasted, unless nil, reports whether the last line came in a paste of several lines. Such a line is never a command.
+	Pasted func() bool
 	// Restore gives the terminal back, so that Ctrl-C is a signal again. It may be called twice.
 	Restore func()
 }

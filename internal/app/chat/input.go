@@ -104,7 +104,7 @@ func (r *Room) obey(ctx context.Context, line string) error {
 	}
 	p := post{Name: r.Name, Text: &line}
 	var answers []skein.ID
-	if command, rest, _ := strings.Cut(line, " "); r.Interactive && commandWord.MatchString(command) {
+	if command, rest, _ := strings.Cut(line, " "); r.Interactive && commandWord.MatchString(command) && (r.Pasted == nil || !r.Pasted()) {
 		if run := commands[strings.ToLower(command)]; run != nil {
 			if err := run(r, ctx, strings.TrimSpace(rest)); err != nil {
 				r.Note("%s: %v", command, err)
@@ -158,7 +158,7 @@ func (r *Room) send(ctx context.Context, payload []byte, answers []skein.ID) (fa
 		// A send that is cancelled may be saved all the same, so an attempt that has begun must finish.
 		id, err := r.Channel.Send(context.WithoutCancel(ctx), key, payload, answers...)
 		if err == nil {
-			r.watch(id, true)
+			r.owe(id)
 			return nil
 		}
 		is := func(target error) bool { return errors.Is(err, target) }

@@ -15,7 +15,7 @@ import (
 
 const (
 	ownedHelp = "/members lists them and the invites, /invite ROLE makes one, /revoke KEY closes it, /role KEY ROLE sets a role, " +
-		"/ban KEY bans, /purge KEY also erases all their messages, /remove TEXT erases the message with that text. The first digits of a KEY do"
+		"/ban KEY bans, /purge KEY also erases all their messages, /remove TEXT erases the message with that text. The first six digits of a KEY do"
 	// searched is among how many of the latest messages /remove looks.
 	searched = 1000
 	// maxHidden is how many void messages are shown if they come to stand: as many as one ban can keep.
@@ -128,6 +128,9 @@ func find(digits string, list func() ([]skein.Member, error)) (key skein.Key, er
 	if key.UnmarshalText([]byte(digits)) == nil {
 		return key, nil
 	}
+	if digits != "" && len(digits) < keyDigits { // a name such as Ed or Abe is hex too
+		return key, fmt.Errorf("%q is too short for a key; give at least the %d digits before the name", digits, keyDigits)
+	}
 	found, err := list()
 	if err != nil {
 		return key, err
@@ -177,7 +180,9 @@ func (r *Room) remove(ctx context.Context, text string) error {
 	found = slices.DeleteFunc(found, func(m skein.Message) bool {
 		return text == "" || len(m.Payload) == 0 || !strings.HasPrefix(m.Author.String(), author) || !strings.Contains(*postOf(m).Text, text)
 	})
-	if whole := slices.DeleteFunc(slices.Clone(found), func(m skein.Message) bool { return strings.TrimSpace(*postOf(m).Text) != text }); len(whole) > 0 {
+	// A whole line beats a longer one only of its own author, since a bystander may have quoted the spam.
+	whole := slices.DeleteFunc(slices.Clone(found), func(m skein.Message) bool { return strings.TrimSpace(*postOf(m).Text) != text })
+	if len(whole) > 0 && !slices.ContainsFunc(found, func(m skein.Message) bool { return m.Author != whole[0].Author }) {
 		found = whole
 	}
 	// No more text can tell one author's equal lines apart, so they go one at a time.
@@ -211,7 +216,7 @@ func (r *Room) restoredBy(change *skein.Change) (restored []skein.Message) {
 			return false
 		}
 		m, err := r.Channel.Message(was.ID)
-		if m.Late = err == nil && !m.Void; m.Late {
+		if m.Late = err == nil && !m.Void; m.Late && !m.Repeat {
 			restored = append(restored, m)
 		}
 		return m.Late

@@ -47,10 +47,10 @@ func (r *Room) unconfirmed() error {
 	return fmt.Errorf("%s saved but not yet confirmed; sending goes on when this folder is next opened", what)
 }
 
-// SendSaved is Run for a folder in which an earlier chat has left something to send. It shows no messages, and needs only Channel
-// and Notes. It ends soon if nobody is in reach, or if nobody can take what is left.
+// SendSaved is Run for a folder in which an earlier chat has left something to send. It shows no messages, and needs only Channel,
+// Self, Dir and Notes. It ends soon if nobody is in reach, or if nobody can take what is left.
 func (r *Room) SendSaved(ctx context.Context) {
-	r.watchOutbox()
+	r.takeOver()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	alone := time.AfterFunc(meetingSpell, cancel)
@@ -62,7 +62,7 @@ func (r *Room) SendSaved(ctx context.Context) {
 			alone.Stop()
 		}
 	}
-	_ = r.checkOwed() // it has named each line
+	_ = r.handOver() // it has named each line
 	if r.unconfirmed() != nil {
 		r.Note("that is not yet confirmed; the next chat tries again")
 	}

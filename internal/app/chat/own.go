@@ -1,100 +1,154 @@
 package chat
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"kestrel.example/skein"
 )
 
-// maxOwn is how many of the user's latest lines are watched: twice what an outbox holds.
-const maxOwn = 20_000
+// The log and the outbox say which of the user's lines are void, whatever part of them a chat shows. The folder only notes
+// which of those the user has been told of.
 
-// ownLine is a message of the user's in an owned channel.
-type ownLine struct {
-	id skein.ID
-	// owed is true if this chat was to deliver it, and void if the user has been told that it is.
-	owed, void bool
+// maxOwed is how many of its latest lines a chat answers for, beside those found void: twice what an outbox holds.
+const maxOwed = 20_000
+
+// telling is what one chat leaves for the next.
+type telling struct {
+	// Through is how far the log has been searched.
+	Through skein.Position `json:"through"`
+	// Told holds the void lines that a note has named.
+	Told map[skein.ID]bool `json:"told"`
 }
 
-// ownLines are watched, so that the user hears of each that turns void.
+// ownLines follows the user's lines in an owned channel. In an open one Told is nil.
 type ownLines struct {
 	sync.Mutex
-	byID  map[skein.ID]*ownLine
-	order []*ownLine
-	// lost counts the owed ones that are void.
+	telling
+	// owed holds the lines that this chat is to deliver, and lost counts the void ones that have made room there.
+	owed []skein.ID
 	lost int
 }
 
-// watch looks at a line now, and again at each review.
-func (r *Room) watch(id skein.ID, owed bool) {
-	own := &r.own
-	own.Lock()
-	defer own.Unlock()
-	if own.byID == nil {
-		return // in an open channel nothing turns void
-	}
-	line := own.byID[id]
-	if line == nil {
-		if len(own.order) == maxOwn {
-			delete(own.byID, own.order[0].id)
-			own.order = own.order[1:]
-		}
-		line = &ownLine{id: id}
-		own.byID[id], own.order = line, append(own.order, line)
-	}
-	if owed && !line.owed && line.void {
-		own.lost++
-	}
-	line.owed = line.owed || owed
-	r.judge(line)
-}
+func (r *Room) tellingFile() string { return filepath.Join(r.Dir, fmt.Sprint("told-", r.Channel.ID())) }
 
-// watchOutbox starts the watch, with what earlier chats have left unconfirmed.
-func (r *Room) watchOutbox() {
+// takeOver starts from what earlier chats have left: the lines that they did not deliver, and those that they found void.
+func (r *Room) takeOver() {
 	if r.Channel.Status().Owner == (skein.Key{}) {
 		return
 	}
-	r.own.byID = map[skein.ID]*ownLine{}
-	for m := range outbox(r.Channel) {
-		r.watch(m.ID, true)
+	if text, err := os.ReadFile(r.tellingFile()); r.Dir == "" || err != nil || json.Unmarshal(text, &r.own.telling) != nil || r.own.Told == nil {
+		r.own.telling = telling{Told: map[skein.ID]bool{}}
 	}
+	for m := range outbox(r.Channel) {
+		if !m.Void || !r.own.Told[m.ID] {
+			r.owe(m.ID)
+		}
+	}
+	r.review()
 }
 
-func (r *Room) judge(line *ownLine) {
-	m, err := r.Channel.Message(line.id)
-	if err != nil || m.Void == line.void {
+func (r *Room) owe(id skein.ID) {
+	own := &r.own
+	own.Lock()
+	defer own.Unlock()
+	if own.Told == nil {
 		return
 	}
-	change := -1
-	if line.void = m.Void; m.Void {
-		change = 1
-		m.Void, m.Payload = false, m.VoidText
-		r.Note("a mute or ban has made your line void, so nobody sees it; send it again once you may write: %s", Printable(*postOf(m).Text))
+	if len(own.owed) == maxOwed {
+		if r.isVoid(own.owed[0]) {
+			own.lost++
+		}
+		own.owed = own.owed[1:]
 	}
-	if line.owed {
-		r.own.lost += change
-	}
+	own.owed = append(own.owed, id)
 }
 
-// review follows a change.
-func (r *Room) review(change *skein.Change) {
-	r.own.Lock()
-	defer r.own.Unlock()
-	if slices.Contains(change.Keys, r.Self) {
-		for _, line := range r.own.order {
-			r.judge(line)
+func (r *Room) isVoid(id skein.ID) bool {
+	state := r.Channel.State(id)
+	return state == skein.Void || state == skein.Unknown && r.own.Told[id]
+}
+
+// review tells the user of each void line that no note has named.
+func (r *Room) review() {
+	own := &r.own
+	own.Lock()
+	defer own.Unlock()
+	if own.Told == nil {
+		return
+	}
+	void, through, err := r.voidAfter(own.Through, false)
+	if err != nil {
+		if void, through, err = r.voidAfter(r.Channel.Start(), true); err == nil {
+			maps.DeleteFunc(own.Told, func(id skein.ID, _ bool) bool {
+				return r.Channel.State(id) != skein.Void && !slices.Contains(own.owed, id)
+			})
+		}
+	}
+	if err == nil { // or else the next review tries again
+		own.Through = through
+	}
+	for m := range outbox(r.Channel) {
+		if m.Void {
+			void = append(void, m.ID)
+		}
+	}
+	for _, id := range void {
+		if own.Told[id] {
+			continue
+		}
+		if m, err := r.Channel.Message(id); err == nil && m.Void {
+			own.Told[id], m.Void, m.Payload = true, false, m.VoidText
+			r.Note("a mute or ban has made your line void, so nobody sees it; send it again once you may write: %s", Printable(*postOf(m).Text))
 		}
 	}
 }
 
-// checkOwed fails if a line that this chat was to deliver is void. Its change may be still unread. Nothing else may run.
-func (r *Room) checkOwed() error {
-	for _, line := range r.own.order {
-		if line.owed {
-			r.judge(line)
+var errRejudged = errors.New("a change concerns earlier lines")
+
+// voidAfter returns the user's void lines that follow a position, and the last position that it read. Unless that is the
+// whole log, a change that concerns the user ends it with errRejudged.
+func (r *Room) voidAfter(after skein.Position, whole bool) (void []skein.ID, _ skein.Position, _ error) {
+	for end := r.Channel.End(); after.Index <= end.Index; {
+		page, err := r.Channel.After(after, restPage)
+		if len(page) == 0 {
+			return void, after, err
 		}
+		for _, m := range page {
+			switch after = m.Position; {
+			case !r.mayVoid(m):
+			case m.Change == nil:
+				void = append(void, m.ID)
+			case !whole:
+				return nil, after, errRejudged
+			}
+		}
+	}
+	_, err := r.Channel.After(after, 1) // a restored log may end before the position
+	return void, after, err
+}
+
+// mayVoid reports whether an entry is a void line of the user's, or a change that may have made some so.
+func (r *Room) mayVoid(m skein.Message) bool {
+	return m.Void && !m.Repeat && m.Author == r.Self || m.Change != nil && slices.Contains(m.Change.Keys, r.Self)
+}
+
+// handOver is the last review, and fails if a line that this chat was to deliver is void. Nothing else may run.
+func (r *Room) handOver() error {
+	for _, id := range r.own.owed {
+		if r.isVoid(id) {
+			r.own.lost++
+		}
+	}
+	if r.review(); r.own.Told != nil && r.Dir != "" {
+		text, _ := json.Marshal(r.own.telling)         // IDs and positions always encode
+		_ = os.WriteFile(r.tellingFile(), text, 0o600) // without it, the next chat repeats the notes
 	}
 	if r.own.lost > 0 {
 		return fmt.Errorf("%d of the lines are void", r.own.lost)

@@ -142,3 +142,77 @@ func (c cancelling) Write(p []byte) (int, error) {
 	c()
 	return len(p), nil
 }
+
+func TestAVoidLineIsNamedOnceHoweverOld(t *testing.T) {
+	t.Parallel()
+	ann, dir := FoundOwned(t), t.TempDir()
+	bob := Join(t, ann.Invite())
+	chat := func(lines ...string) string {
+		room, notes := typing(bob, true, func() {}, lines...)
+		room.Dir = dir
+		Check(room.Run(Context(t)))
+		return notes.String()
+	}
+	chat("the meeting is off")
+	line := ann.Hear(1)[0]
+	Check(ann.Admin().SetRole(Context(t), line.Author, skein.Reader, skein.Drop(line.Post), skein.Keep()))
+	Eventually(t, "the mute", func() bool { return bob.State(line.ID) == skein.Void })
+	last := ann.Say("later")
+	Eventually(t, "a later line", func() bool { return bob.State(last) != skein.Unknown })
+	if first, second := chat(), chat(); !strings.Contains(first, "the meeting is off") || strings.Contains(second, "void") {
+		t.Errorf("one chat said:\n%s\nand the next:\n%s", first, second)
+	}
+}
+
+func TestAPipeDoesNotAnswerForALineThatAnEarlierOneFoundVoid(t *testing.T) {
+	t.Parallel()
+	ann, dir := FoundOwned(t), t.TempDir()
+	bob := Join(t, ann.Invite())
+	bob.Say("hello")
+	bob.Confirm()
+	bob.Node.Sleep()
+	Check(ann.Admin().SetRole(Context(t), bob.Node.Key(), skein.None, skein.Keep()))
+	line := bob.Say("the disk is full")
+	bob.Node.Wake()
+	Eventually(t, "the ban", func() bool { return bob.State(line) == skein.Void })
+	for _, first := range []bool{true, false} {
+		room, _ := typing(bob, false, func() {})
+		room.Dir, room.Founded = dir, true
+		if err := room.Run(Context(t)); (err != nil) != first {
+			t.Errorf("a chat ended with %v; it was the first: %v", err, first)
+		}
+	}
+}
+
+func TestCommandsSpareABystander(t *testing.T) {
+	t.Parallel()
+	ann := FoundOwned(t)
+	bob := Join(t, ann.Invite())
+	bob.Say("gold")
+	Join(t, ann.Invite()).Say("buy gold")
+	ann.Hear(2)
+	for _, line := range []string{"/remove gold", "/role " + bob.Node.Key().String()[:4] + " writer"} {
+		room, notes := typing(ann, true, func() {}, line)
+		if Check(room.Run(Context(t))); strings.Contains(notes.String(), "* done") {
+			t.Errorf("%q was carried out", line)
+		}
+	}
+}
+
+func TestPastedLinesAreNoCommands(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	paste := func(text string) string { return pasteStart + text + pasteEnd }
+	keys := paste("/quit\r\n/tmp is full\r/status") + "\r/help\r" + paste("/a\r/b\r") + paste("/status\r\n") + paste("/status") + "\rend\r"
+	editor := newEditor(strings.NewReader(keys), io.Discard, func() (int, int) { return 0, 0 })
+	room, _ := typing(ann, true, nil)
+	room.ReadLine, room.Pasted = editor.ReadLine, editor.Pasted
+	Check(room.Run(Context(t)))
+	var sent []string
+	for _, m := range Must(ann.Latest(10)) {
+		sent = append(sent, *postOf(m).Text)
+	}
+	if got := strings.Join(sent, "|"); got != "/quit|/tmp is full|/status|/a|/b|end" {
+		t.Errorf("it sent %q", got)
+	}
+}

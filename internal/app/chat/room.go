@@ -18,6 +18,8 @@ type Room struct {
 	// Self is the node's key, and Name what the user calls themselves.
 	Self skein.Key
 	Name string
+	// Dir is the node's folder, where a chat notes what it has told the user. If it is empty, the next one tells that again.
+	Dir string
 	// History is how many stored messages to show first, or all if negative.
 	History int
 	// Wait bounds each wait: a pipe's for the history and for a recovery, and that for confirmations after the input ends.
@@ -50,7 +52,7 @@ func (r *Room) Run(ctx context.Context) error {
 	if r.Interactive {
 		r.help()
 	}
-	r.watchOutbox()
+	r.takeOver()
 	ctx, stop := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { r.showStatus(ctx) })
@@ -75,7 +77,7 @@ func (r *Room) Run(ctx context.Context) error {
 	} else if r.History < 0 && !r.Interactive && !r.Follow {
 		err = errors.Join(err, errors.New("interrupted, so the history may be incomplete"))
 	}
-	unconfirmed, void := r.unconfirmed(), r.checkOwed()
+	unconfirmed, void := r.unconfirmed(), r.handOver()
 	if !r.Interactive {
 		return errors.Join(err, void, unconfirmed)
 	}

@@ -41,13 +41,9 @@ func (r *Room) show(batch []skein.Message) error {
 	defer r.mu.Unlock()
 	var lines strings.Builder
 	for _, m := range batch {
-		if m.Change == nil && m.Author == r.Self && !m.Repeat {
-			r.watch(m.ID, false)
-		}
 		switch r.shown = m.Position; {
 		case m.Change != nil:
 			r.tellOf(m.Change)
-			r.review(m.Change)
 			for _, restored := range r.restoredBy(m.Change) {
 				r.write(&lines, restored)
 			}
@@ -57,6 +53,9 @@ func (r *Room) show(batch []skein.Message) error {
 		default:
 			r.write(&lines, m)
 		}
+	}
+	if slices.ContainsFunc(batch, r.mayVoid) {
+		r.review()
 	}
 	_, err := r.Out.Write([]byte(lines.String()))
 	return err

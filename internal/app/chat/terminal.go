@@ -50,7 +50,7 @@ func terminal(in, out *os.File) (Console, error) {
 	editor.overrun = typedEarly(in) > cookedLine
 	editor.screen.SetBracketedPasteMode(true)
 	return Console{
-		Out: editor, Notes: editor, ReadLine: editor.ReadLine, Interactive: true,
+		Out: editor, Notes: editor, ReadLine: editor.ReadLine, Pasted: editor.Pasted, Interactive: true,
 		Restore: sync.OnceFunc(func() {
 			editor.screen.SetBracketedPasteMode(false)
 			editor.screen.SetPrompt("")
@@ -115,6 +115,8 @@ func (e *editor) ReadLine() (string, error) {
 	return line, err
 }
 
+func (e *editor) Pasted() bool { return e.keys.pasted }
+
 // typed returns the text that a line of the editor stands for.
 func typed(line string) (string, error) {
 	if strings.ContainsRune(line, markCut) {
@@ -130,6 +132,8 @@ type keyboard struct {
 	ready   bytes.Buffer
 	pasting bool
 	length  int // the bytes of text entered since the line began
+	// passage is true if the line has part of a paste of several lines, and pasted if the last one had.
+	passage, pasted bool
 }
 
 func (k *keyboard) Read(p []byte) (int, error) {
@@ -151,8 +155,7 @@ func (k *keyboard) next() error {
 	case r == escape && k.skip(pasteEnd[1:]):
 		k.pasting = false
 	case r == '\r' || r == '\n':
-		k.length = 0
-		k.ready.WriteRune(r)
+		k.endLine(r)
 	case r == escape && !k.pasting:
 		k.sequence()
 	case !k.pasting && r != '\t' && (r < ' ' || r == '\x7f'):
@@ -162,6 +165,15 @@ func (k *keyboard) next() error {
 		k.text(r, size)
 	}
 	return nil
+}
+
+func (k *keyboard) endLine(r rune) {
+	if k.pasting && r == '\r' {
+		k.skip("\n")
+	}
+	k.pasting = k.pasting && !k.skip(pasteEnd)
+	k.length, k.pasted, k.passage = 0, k.passage || k.pasting, k.pasting
+	k.ready.WriteRune(r)
 }
 
 // sequence passes on the key whose escape has just been read. The Escape key alone does nothing, and takes no text with it.
