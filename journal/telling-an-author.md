@@ -11,6 +11,8 @@ no interface gave its text back, that the chat and the page hid it in silence, a
 | Every read gives the author its payload | Not built. An app that shows whatever has a payload would show the message as sent. |
 | `Channel.Message` alone does | Chosen. It does the same for a repeat. An erased payload stays erased. |
 
+Retention takes a void message like any other, so the page and the inbox later came to [keep their user's texts too](bugs/page-watch-fills-storage.md).
+
 ## Sending it again
 
 | Option | Outcome |

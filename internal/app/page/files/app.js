@@ -147,7 +147,7 @@ setInterval(() => {
 }, CHECK_MS);
 
 async function review() {
-  if (node && !problem) await Promise.all([requote(channels), judgeWritten(channels)]).then(show).catch(console.debug);
+  if (node && !problem) await Promise.all([requote(channels), judgeWritten(() => channels)]).then(show).catch(console.debug);
   setTimeout(review, REVIEW_MS);
 }
 review();

@@ -37,10 +37,13 @@ function cancel() {
   close();
 }
 
+// A moderator's call may sync for 15 s and then wait 10 s for keepers. Only one dialog is open, so it may hold a connection.
+const ASK_MS = 45_000;
+
 /** Makes a request for the open dialog. It is not sent if that closes before the node has shown that it is running. */
 export function ask(method, path, body, headers) {
   const dialog = shown;
-  return call(method, path, { body: JSON.stringify(body), headers, signal: dialog.abort.signal, sending: () => { dialog.asked = true; } });
+  return call(method, path, { body: JSON.stringify(body), headers, timeout: ASK_MS, signal: dialog.abort.signal, sending: () => { dialog.asked = true; } });
 }
 
 /** Runs task for the open dialog, and shows its error in place. Its button is off meanwhile, so one runs at a time. */

@@ -31,6 +31,3 @@ export const sifted = shelf("sifted");
 
 /** By channel, the ID of the user's last message, if the node was behind when it saved that. */
 export const early = shelf("early");
-
-/** By owned channel, the user's latest messages: {channel, messages}, each with {id, post, author, under, sought, dismissed}. */
-export const written = shelf("written");

@@ -26,19 +26,22 @@ export function saved(channel, key, id) {
   if (!unsent.get(key)) return false;
   unsent.delete(key);
   own.set(id, { id, key, channel: channel.id });
-  watch(channel, [{ id }]);
   if (channel.synced) early.delete(channel.id);
   else early.set(channel.id, id);
   return true;
 }
 
-/** Returns the node's answer once it has saved the message. */
-function offer(message, device) {
-  const { channel, key, name, text, answers, written } = message;
+const base64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) => String.fromCharCode(byte)).join(""));
+
+/** Returns the message's ID once the node has saved it. */
+async function offer(channel, message, device) {
+  const { key, name, text, answers, written } = message;
   note(message, { device });
   const query = answers ? `?answers=${encodeURIComponent(answers)}` : "";
   const body = JSON.stringify({ name, text, reply_to: answers || undefined, key, written });
-  return call("POST", `/channels/${channel}/messages${query}`, { body, headers: { "Idempotency-Key": key } });
+  const { id } = await call("POST", `/channels/${channel.id}/messages${query}`, { body, headers: { "Idempotency-Key": key } });
+  await watch(channel, [{ id, payload: base64(body) }]);
+  return id;
 }
 
 /** Stops offering what was submitted before a time to a channel that is not among these, since the page calls it not sent. */
@@ -66,7 +69,7 @@ async function sendIn(channel, node, changed) {
     }
     if (channel.recovering) return; // a banner says so, and the node would hold one of the browser's few connections
     try {
-      const { id } = await offer(message, node.device);
+      const id = await offer(channel, message, node.device);
       changed(message, saved(channel, message.key, id) && id);
     } catch (error) {
       // Each edit draws a new key, so this text is saved. A browser that was killed has brought the draft back.
