@@ -2,9 +2,11 @@
 """Usage: archive.py NODE_FOLDER CHANNEL_ID DATABASE
 
 Copies a channel into SQLite and answers each "ping" with "pong". Kill it, or the node, at any moment:
-each message is stored once, and each ping is answered once. In an owned channel it follows the moderators' bans and redactions.
+each message is stored once, and each ping is answered once. In an owned channel it follows the moderators' bans and redactions, and
+answers what a mute has kept it from answering once it may write.
 """
 import base64
+import contextlib
 import hmac
 import http.client
 import json
@@ -27,6 +29,9 @@ CREATE INDEX IF NOT EXISTS ids ON messages (id);
 CREATE TABLE IF NOT EXISTS place (position TEXT);
 -- What it takes to judge a message of an owned channel again, whether or not it is stored.
 CREATE TABLE IF NOT EXISTS headers (id TEXT PRIMARY KEY, post TEXT, author TEXT, under TEXT);
+-- The answer to each ping, with the key to send it under. It is owed while it has no post.
+CREATE TABLE IF NOT EXISTS pongs (ping TEXT PRIMARY KEY, key TEXT, post TEXT);
+CREATE INDEX IF NOT EXISTS pong_posts ON pongs (post);
 """)
 
 Json = dict[str, Any]
@@ -67,18 +72,36 @@ def note_header(message: Json) -> None:
         db.execute("INSERT OR IGNORE INTO headers VALUES (:id, :post, :author, :under)", message)
 
 
+def answer() -> None:
+    """Sends the pongs that are owed, if the node may write."""
+    for ping, key in db.execute("SELECT ping, key FROM pongs WHERE post IS NULL AND ping IN (SELECT id FROM messages)").fetchall():
+        try:  # A crash after this sends it again, and the key makes that harmless.
+            with request("messages", {"Idempotency-Key": f"pong {key}"}, b"pong") as reply, db:
+                db.execute("UPDATE pongs SET post = ? WHERE ping = ?", (json.load(reply)["post"], ping))
+        except urllib.error.HTTPError as error:
+            if error.code != 403:
+                raise
+            print("a pong waits until this node may write", file=sys.stderr)
+            return
+
+
+def owe_again(post: str) -> None:
+    """Takes a post that is void. A pong has used up its key then, and its post serves as the next."""
+    db.execute("UPDATE pongs SET key = post, post = NULL WHERE post = ?", (post,))
+
+
 def store(message: Json) -> None:
     note_header(message)
+    if message.get("void") and not message.get("erased"):
+        owe_again(message["post"])
     if "position" not in message or any(message.get(mark) for mark in ("repeat", "void", "erased")):
         return
     payload = base64.b64decode(message["payload"])
     if payload == b"ping":
-        try:  # A crash after this sends it again, and the key makes that harmless.
-            request("messages", {"Idempotency-Key": f"pong {message['post']}"}, b"pong").close()
-        except urllib.error.HTTPError as error:
-            if error.code != 403:
-                raise
-            print("no pong, since this node may not write", file=sys.stderr)
+        db.execute("INSERT OR IGNORE INTO pongs VALUES (:id, :post, NULL)", message)
+        if "under" in message:  # A mute, or its end, may reach the node later than the ping.
+            with contextlib.suppress(urllib.error.HTTPError):
+                request("sync?wait=3", {}, b"").close()
     db.execute("INSERT INTO messages VALUES (?, ?, ?, ?)", (message["position"], message["id"], message["author"], payload))
 
 
@@ -90,6 +113,8 @@ def apply(change: Json) -> None:
     for message, post, author, under in [row for row in db.execute("SELECT * FROM headers ORDER BY rowid") if names.intersection(row)]:
         with request("verdicts", {}, json.dumps({"messages": [{"post": post, "author": author, "under": under}]}).encode()) as reply:
             verdict, = json.load(reply)["verdicts"]
+        if verdict["void"] and not verdict["erased"]:
+            owe_again(post)
         if verdict["void"] or verdict["erased"]:
             db.execute("DELETE FROM messages WHERE id = ?", (message,))
         elif not db.execute("SELECT 1 FROM messages WHERE id = ?", (message,)).fetchone():
@@ -103,16 +128,20 @@ def handle(entry: Json) -> None:
         else:
             store(entry)
         db.execute("REPLACE INTO place (rowid, position) VALUES (1, ?)", (entry["position"],))
+    answer()
     if "id" in entry:
         print(entry["id"], flush=True)
 
 
 def follow() -> None:
+    answer()
     last = db.execute("SELECT position FROM place").fetchone() or db.execute("SELECT position FROM messages ORDER BY rowid DESC").fetchone()
     with request("stream", {"Last-Event-ID": last[0] if last else ""}) as stream:
         for line in stream:
             if line.startswith(b"event: error"):
                 return  # The next request gets the error as its status.
+            if line.startswith(b":"):  # No entry marks the end of a mute.
+                answer()
             if line.startswith(b"data: ") and line.endswith(b"\n"):
                 handle(json.loads(line.removeprefix(b"data: ")))
 

@@ -122,14 +122,16 @@ class Inbox:
             self.db.execute(
                 "UPDATE messages SET payload = ?, unread = 0 WHERE (channel, id) IN (SELECT channel, id FROM headers WHERE channel = ? AND post = ?)",
                 (ERASED, *post))
+        stored = self.db.execute("SELECT payload FROM messages WHERE channel = ? AND id = ?", (channel, message["id"])).fetchone()
         if message.get("void") and self.db.execute("DELETE FROM messages WHERE channel = ? AND id = ?", (channel, message["id"])).rowcount:
             self.db.execute("DELETE FROM posts WHERE channel = ? AND post = ?", post)
         if self.db.execute("SELECT 1 FROM posts WHERE channel = ? AND post = ?", post).fetchone():
             return
         if not message.get("void"):
             self.add(channel, message, me)
-        elif message["author"] == me and (text := base64.b64decode(self.fetch(channel, message["id"]).get("void_text", ""))):
-            if self.db.execute("INSERT OR IGNORE INTO drafts VALUES (?, ?, ?, '', 'void')", (message["post"], channel, text)).rowcount:
+        elif message["author"] == me and not message.get("erased"):  # The node may have trimmed its text.
+            text = stored[0] if stored else base64.b64decode(self.fetch(channel, message["id"]).get("void_text", ""))
+            if text and self.db.execute("INSERT OR IGNORE INTO drafts VALUES (?, ?, ?, '', 'void')", (message["post"], channel, text)).rowcount:
                 print("a mute or ban has made your message void:", text, file=sys.stderr)
 
     def add(self, channel: str, message: Json, me: str) -> None:
