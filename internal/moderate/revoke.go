@@ -53,6 +53,10 @@ func (r Revocation) draft(g policy.Signer, s *survey) ([]record.Draft, error) {
 	for _, key := range r.Except {
 		kept, otherwise := g.Outlasts(key, r.Invite)
 		if !kept && !otherwise {
+			// A void join does not spread, so later members learn of the key by a Grant that gives it nothing.
+			if g.State().Admits(key) {
+				drafts = append(drafts, record.Draft{Kind: record.Grant, Under: g.Under, Subject: key, Role: record.None})
+			}
 			continue
 		}
 		ban, err := g.Lower(key, record.None, s.posts(func(h policy.Header) bool {

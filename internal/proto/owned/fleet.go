@@ -50,7 +50,7 @@ func (t titles) of(key wire.Key) (best title) {
 		// A Lower lists the Grants that came before it.
 		notLater := func(r *record.Record) bool { return r.Kind == record.Lower && !r.Lists(grant.ID) }
 		switch {
-		case grant.Kind != record.Grant:
+		case grant.Kind != record.Grant || grant.Role == record.None:
 		case grant.Lists(fleetMark):
 			return marked
 		case grant.Role == record.Reader && len(grant.List) == 0 && !slices.ContainsFunc(about, notLater):
