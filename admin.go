@@ -29,7 +29,8 @@ var (
 
 // Admin moderates an owned channel. Each call returns once its records are on this node's disk, from where they spread
 // like messages, and waits briefly for others to store them. One that has synced with keepers fails with [ErrNotSynced] if
-// those then fall silent. After an error or a crash, repeat the call.
+// those then fall silent, and any with [ErrForbidden] if the node hears meanwhile that it is no moderator.
+// After an error or a crash, repeat the call.
 type Admin struct {
 	channel *Channel
 	owner   ed25519.PrivateKey

@@ -1,6 +1,7 @@
 package skein
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/moderate"
 	"kestrel.example/skein/internal/proto/engine"
@@ -31,6 +33,8 @@ type moderator struct {
 	Admin
 	ctx              context.Context
 	caughtUp, signed bool
+	// under is the grant by which it has signed.
+	under record.ID
 }
 
 // run makes a call, and then gives others time to store its records. Otherwise a phone that sleeps at once would hold back
@@ -44,9 +48,17 @@ func (a Admin) run(ctx context.Context, call func(moderate.Node) error) error {
 		brief, cancel := context.WithTimeout(ctx, catchUpWait)
 		defer cancel()
 		a.channel.awaitRecords(brief, false)
-		return err
+		return cmp.Or(err, m.Look(m.stillSigns))
 	case !a.channel.awaitRecords(ctx, true):
-		return fmt.Errorf("%w: the call has taken effect on this node, but the keepers have yet to store it", ErrNotSynced)
+		return cmp.Or(m.Look(m.stillSigns), fmt.Errorf("%w: the call has taken effect on this node, but the keepers have yet to store it", ErrNotSynced))
+	}
+	return m.Look(m.stillSigns)
+}
+
+// stillSigns fails if the node has heard of its demotion since it signed. That ends the wait too, since void records are not owed.
+func (m *moderator) stillSigns(signer policy.Signer) error {
+	if signer.Under != m.under {
+		return fmt.Errorf("%w: it has been appointed anew, so repeat the call", ErrPartial)
 	}
 	return nil
 }
@@ -59,7 +71,10 @@ func (m *moderator) Nonce() (nonce wire.PostID) {
 }
 
 func (m *moderator) Sign(draft moderate.Drafter) error {
-	err := m.sign(m.ctx, draft)
+	err := m.sign(m.ctx, func(signer policy.Signer) ([]record.Draft, error) {
+		m.under = signer.Under
+		return draft(signer)
+	})
 	m.signed = m.signed || err == nil
 	return err
 }
