@@ -53,6 +53,15 @@ func members(list []skein.Member, err error) (*Text, error) {
 
 // Members returns a JSON array of up to limit members whose keys follow after. An empty key is the start.
 func (c *Channel) Members(after string, limit int) (*Text, error) {
+	return pageOfKeys(c.channel.Members, after, limit)
+}
+
+// Banned is Members for the keys that a ban or a revocation has shut out.
+func (c *Channel) Banned(after string, limit int) (*Text, error) {
+	return pageOfKeys(c.channel.Banned, after, limit)
+}
+
+func pageOfKeys(list func(skein.Key, int) ([]skein.Member, error), after string, limit int) (*Text, error) {
 	var args arguments
 	var from skein.Key
 	if after != "" {
@@ -60,7 +69,7 @@ func (c *Channel) Members(after string, limit int) (*Text, error) {
 			return nil, coded(args.err)
 		}
 	}
-	return members(c.channel.Members(from, limit))
+	return members(list(from, limit))
 }
 
 // Invites returns a JSON array of the invites that still admit.

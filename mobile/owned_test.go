@@ -38,4 +38,7 @@ func TestModeration(t *testing.T) {
 	if !Must(c.Message(one.ID)).Erased || strings.Contains(Must(c.Members("", 10)).Value, one.Author) || strings.Contains(Must(c.Invites()).Value, invitation.Key) {
 		t.Error("the post, the member or the invite is still there")
 	}
+	if banned := Must(c.Banned("", 10)).Value; !strings.Contains(banned, one.Author) {
+		t.Errorf("the banned keys are %s", banned)
+	}
 }
