@@ -13,12 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/frugal"
 	"kestrel.example/skein/internal/app/view"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // In an Android or iOS app the Go runtime is there for Skein.
@@ -119,7 +121,7 @@ func (n *Node) Backup(path string) error {
 	if err != nil {
 		return coded(view.BadRequest(err))
 	}
-	if err := errors.Join(n.node.Backup(context.Background(), file), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(n.node.Backup(context.Background(), file), file.Sync(), file.Close(), disk.Peek(filepath.Dir(path)).SyncDir(".")); err != nil {
 		return coded(errors.Join(err, os.Remove(path)))
 	}
 	return nil

@@ -55,6 +55,11 @@ func pour(out *os.File, tar io.Reader) error {
 	if term.IsTerminal(int(out.Fd())) {
 		return errors.New("it is not for a terminal; name a file")
 	}
-	_, err := io.Copy(out, tar)
-	return err
+	if _, err := io.Copy(out, tar); err != nil {
+		return err
+	}
+	if info, err := out.Stat(); err == nil && (info.Mode().IsRegular() || info.Mode().Type() == os.ModeDevice) {
+		return out.Sync()
+	}
+	return nil
 }
