@@ -24,7 +24,8 @@ def case(net):
     rows = [m for m in ann.log() if m.get("post") == retry["post"] and not m.get("repeat")]
     assert CONTROL or set_role(ann, bob, "reader") == 204
     again = [ann.ok("GET", f"/messages/{m['id']}") for m in rows]
-    shown = sum(not m.get("void") for m in again)
-    return shown == 1, f"the app has stored {len(rows)} entries that were no repeats, and {shown} stand; read again, they are {[[k for k in ('void', 'repeat') if m.get(k)] for m in again]}"
+    # A row that is shown stays while it stands. One that was hidden is read again, and then shown like any other.
+    shown = sum(not m.get("void") and not (was.get("void") and m.get("repeat")) for was, m in zip(rows, again))
+    return shown == 1, f"the app has stored {len(rows)} entries that were no repeats, and shows {shown}; read again, they are {[[k for k in ('void', 'repeat') if m.get(k)] for m in again]}"
 
 launch(case)
