@@ -210,7 +210,11 @@ func (c *Channel) Judge(m Message) (v Verdict, err error) {
 }
 
 func (c *Channel) verdict(m *Message) Verdict {
-	return Verdict(c.inner.Judge(policy.Header{Seat: policy.Seat{Author: wire.Key(m.Author), Under: wire.GrantRef(m.Under)}, Post: wire.PostID(m.Post)}))
+	return Verdict(c.inner.Judge(m.header()))
+}
+
+func (m *Message) header() policy.Header {
+	return policy.Header{Seat: policy.Seat{Author: wire.Key(m.Author), Under: wire.GrantRef(m.Under)}, Post: wire.PostID(m.Post)}
 }
 
 // mark applies the verdicts to messages that have been read. If the channel has ended meanwhile, it returns none.
@@ -220,13 +224,19 @@ func (c *Channel) mark(messages []Message) []Message {
 	}
 	return query(c, func(*engine.Channel) []Message {
 		for i := range messages {
-			c.markOne(&messages[i])
+			m := &messages[i]
+			if c.markOne(m); m.Repeat {
+				m.Payload = nil
+			}
 		}
 		return messages
 	})
 }
 
 func (c *Channel) markOne(m *Message) {
+	if state, err := c.inner.Policy(); err == nil && state.Replaced(m.header()) {
+		m.Repeat = true
+	}
 	v := c.verdict(m)
 	if m.Void, m.Erased = m.Void || v.Void, m.Erased || v.Erased; m.Void || m.Erased || v.Unknown {
 		m.Payload = nil

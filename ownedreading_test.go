@@ -82,6 +82,16 @@ func TestOnlyTheFirstTryThatStandsIsShown(t *testing.T) {
 			t.Errorf("try %d has Void %v and Repeat %v, want %+v", i+1, m.Void, m.Repeat, want)
 		}
 	}
+
+	// A further mute keeps the post, and so every try. The app has shown the second.
+	for range 2 {
+		Check(mod.Admin().SetRole(ctx, key, skein.Reader, skein.Keep()))
+		for i, id := range tries {
+			if m := Must(mod.Message(id)); m.Void || m.Repeat != (i != 1) {
+				t.Errorf("after a further mute, try %d has Void %v and Repeat %v", i+1, m.Void, m.Repeat)
+			}
+		}
+	}
 }
 
 func TestAnUnreadableCopyOfTheRecordsIsWrittenAnew(t *testing.T) {

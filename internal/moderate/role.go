@@ -110,6 +110,7 @@ func (c *RoleChange) round(n Node) (unsure bool, err error) {
 func (c *RoleChange) draft(g policy.Signer, s *survey, keep []wire.PostID) ([]record.Draft, error) {
 	if drop := setOf(c.Drop); c.Role < record.Writer && !c.Erase {
 		keep = slices.Concat(keep, s.posts(func(h policy.Header) bool { return c.wrote(h) && !drop[h.Post] && g.State().Stands(h) }))
+		keep = append(keep, g.State().ReplacedMarks(s.messages, setOf(keep))...)
 	}
 	drafts, err := c.set(g, keep)
 	if err != nil {

@@ -6,4 +6,4 @@
 - **Fix.** For a repeat that stands, the policy names the author's grants under which that post is void. If there are any, the store looks for an earlier try under another grant. Judging by the grants alone would have been simpler, but would show every retry of a once muted author twice.
 - **Test.** Seen to fail before: `TestOnlyTheFirstTryThatStandsIsShown`, which also checks that a third try is a repeat.
 - **Cost,** by the code. Such a repeat reads the records between the two tries. If the earlier try is trimmed and may have been void, the retry is shown, since twice is the lesser harm.
-- **Left.** A later mute lists the post, which revives the void try too, so an app that follows changes and does not go by `Post` shows both (`second_mute_shows_retry_twice`, found by a model that tested this fix). Older members must reach the same verdict, and a mute cannot name one try. The fix stays, since the old bug lost the text.
+- **Since.** A later mute [revived the void try](second-mute-revives-void-try.md).
