@@ -9,5 +9,8 @@ Half of the phones were never awake for 5 s, also while the run settled. It had 
 | `2 secs=60,rate=306,trip=80,nat,hasty` | No promise was broken. It settled in 20 s. |
 | The same again, on a crowded machine | No promise was broken, but it jammed: awake phones got 167 messages a second, and it settled after 132 s. |
 | `3 secs=60,rate=306,trip=80,nat,owned` | It jammed from about 20 s on, and was still draining 105 s after the load. The cores were 21% idle then. |
+| A fourth run with that delay | It had not settled after 150 s. |
+| A fifth, with bd7c819 | It jammed too, at 195 messages a second. |
+| A sixth | Every checked promise held. It settled in 11 s. |
 
-So the job keeps up with no added delay, and did not in two of three runs at a round trip of 80 ms. The cause is not traced.
+So the job keeps up with no added delay, and did not in four of six runs at a round trip of 80 ms. [The cause](jams-with-keepers.md) has been traced since.

@@ -1,0 +1,8 @@
+# After an outage of its introducer, a server ended no Sync for 40 s
+
+- **Found by** a model acting as tester, after [the fix for a server that was cut off](returning-server-vouches.md).
+- **How it showed** (real). Phones that woke one at a time got timeouts beside a server that had missed nothing.
+- **Cause.** The server cannot tell that outage from its own cut. Only time, or all members at once, made it a witness again.
+- **Fix.** It also becomes one once each member has answered it since then, at whatever times. It then has all that it can have missed.
+- **Tests.** `TestAServerThatWasCutOffVouchesOnceItHasMetEachMember` fails without the fix. `introducer_outage_ends_servers_word` passes (real).
+- **What is left.** Until then, and for all of the 40 s if a member stays away, a `Sync` takes 10 s.
