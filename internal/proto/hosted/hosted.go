@@ -48,6 +48,8 @@ type Member interface {
 	// Crowd reports whether the members are too many to know each, and Busy whether their messages go through a crew.
 	Crowd() bool
 	Busy() bool
+	// Lags reports whether the keeper is short of CPU.
+	Lags() bool
 	// Conceded reports whether another fleet has won the channel, which phones hear of only on a link.
 	Conceded() bool
 	// Trip returns the usual round trip between members.
