@@ -15,10 +15,13 @@ type freshness struct {
 }
 
 func (c *Channel) measurePull() {
+	if c.visitor == nil {
+		return
+	}
 	pull, now := &c.freshness.pull, c.now()
-	if !c.Pulling() {
+	if head, coming := c.visitor.News(); !coming {
 		*pull = progress.Pull{}
-	} else if pull.Measure(now, c.top(), c.visitor.Top()); !pull.Slow(now) {
+	} else if pull.Measure(now, head, c.held.Satisfied); !pull.Slow(now) {
 		c.planUpkeep(pull.DueAt().Sub(now))
 	}
 }

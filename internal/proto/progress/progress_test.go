@@ -67,7 +67,7 @@ func TestPullIsSlowUntilItPassesAHeightInTime(t *testing.T) {
 		own, keepers uint64
 		slow         bool
 	}{{0, 5, 10, false}, {3000, 9, 20, true}, {4000, 11, 30, true}, {5000, 31, 40, false}} {
-		if p.Measure(at(step.millis), step.own, step.keepers); p.Slow(at(step.millis)) != step.slow {
+		if p.Measure(at(step.millis), wire.ID{Height: step.keepers}, func(id wire.ID) bool { return id.Height < step.own }); p.Slow(at(step.millis)) != step.slow {
 			t.Errorf("it is wrong at %+v", step)
 		}
 	}

@@ -1,25 +1,28 @@
 package progress
 
-import "kestrel.example/skein/internal/base/mono"
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+)
 
 // Pull tells whether a member that fetches from keepers takes too long to get past what they have named.
 // Its zero value is for one that fetches nothing.
 type Pull struct {
-	// height is the keepers' top at since.
-	height uint64
-	since  mono.Time
-	// slow is true if the log took too long for the height before.
+	// head is the keepers' highest at since.
+	head  wire.ID
+	since mono.Time
+	// slow is true if the log took too long for the head before.
 	slow bool
 }
 
-// Measure takes the tops of the member's log and of the keepers'.
-func (p *Pull) Measure(now mono.Time, own, keepers uint64) {
-	if p.since == 0 || own > p.height {
-		*p = Pull{height: keepers, since: now, slow: p.overdue(now)}
+// Measure takes the keepers' highest head. The log's own height would not do, since each send raises it.
+func (p *Pull) Measure(now mono.Time, head wire.ID, has func(wire.ID) bool) {
+	if p.since == 0 || head != p.head && (p.head == wire.ID{} || has(p.head)) {
+		*p = Pull{head: head, since: now, slow: p.overdue(now)}
 	}
 }
 
-// DueAt returns when the log should be past the present height.
+// DueAt returns when the log should be past the present head.
 func (p *Pull) DueAt() mono.Time { return p.since.Add(Stubborn) }
 
 func (p *Pull) overdue(now mono.Time) bool { return p.since != 0 && now >= p.DueAt() }

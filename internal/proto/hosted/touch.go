@@ -1,0 +1,3 @@
+package hosted
+
+func (s shelf) HearsSibling() bool { return s.config.Seats.ListHolds(s.config.ID) }

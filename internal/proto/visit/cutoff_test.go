@@ -1,0 +1,3 @@
+package visit
+
+func (n *node) HearsSibling() bool { return true }
