@@ -34,10 +34,11 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
 	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
 	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
+	tunnels := flags.Bool("tunnels", false, "block UDP at some phones, whose packets then go through a modelled tunnel")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, Tunnels: *tunnels, MockCiphers: *mockCiphers}
 	if *attached {
 		draw.Owned, draw.Keepers, draw.Attached = true, true, true
 	}
@@ -93,6 +94,9 @@ func replayFlags(draw sim.Drawing) string {
 	}
 	if draw.Brief {
 		flags += " --brief"
+	}
+	if draw.Tunnels {
+		flags += " --tunnels"
 	}
 	if draw.Keepers {
 		flags += " --keepers"

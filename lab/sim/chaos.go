@@ -63,6 +63,8 @@ type Chaos struct {
 	Exodus bool
 	// Goodbyes makes every app put its node to sleep just before it goes offline, so that its neighbours hear of it.
 	Goodbyes bool
+	// Tunnels is the share of the phones behind NAT whose UDP is blocked.
+	Tunnels float64
 	// FleetChanges is how many times the operator adds, drains or replaces a keeper.
 	FleetChanges int
 	// KeeperMbit, unless 0, is the uplink that keepers are told they have. With a thin one, members help each other.
@@ -109,6 +111,7 @@ func newChaos(m *member, c Chaos) *chaos {
 	ch.planAbsence()
 	ch.planModeration()
 	ch.planAttach()
+	ch.planTunnel()
 	if c.Twins && m.index == 1 {
 		m.keySeed = m.run.plan.KeySeed(0)
 	}

@@ -102,6 +102,7 @@ func (z *sleeper) fallAsleep(now mono.Time, cold bool) {
 		if !z.napping || z.sleptAt != now {
 			return
 		}
+		m.tunnel.close()
 		if m.muted = true; cold && m.node != nil {
 			z.endProcess(at)
 		}
