@@ -2,6 +2,8 @@ package link
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"io"
 
 	"github.com/flynn/noise"
@@ -32,7 +34,14 @@ func (montgomery) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
 	return noise.DHKey{Private: private[:], Public: public[:]}, nil
 }
 
-func (montgomery) DH(private, public []byte) ([]byte, error) { return x25519.X25519(private, public) }
+// DH answers a weak key with a secret that the peer cannot know. The message then fails to open, after which the Noise library
+// rolls back, as it would not after an error here.
+func (montgomery) DH(private, public []byte) ([]byte, error) {
+	if shared, err := x25519.X25519(private, public); err == nil {
+		return shared, nil
+	}
+	return hkdf.Key(sha256.New, private, nil, "skein/5 weak key", sha256.Size)
+}
 
 func (montgomery) Private(key ed25519.PrivateKey) []byte {
 	return x25519.EdPrivateKeyToX25519([]byte(key))
