@@ -15,6 +15,11 @@ import (
 // askEvery is the pause between two looks at a change that is under way.
 const askEvery = 250 * time.Millisecond
 
+// stuckFor is how long a new seat must stay stuck for a change to fail. One may be for a moment, while a sibling lags.
+const stuckFor = 15 * time.Second
+
+var errStuck = errors.New("seats stay stuck: see accept-loss")
+
 // ErrRisky means that a change could leave a shard with fewer than two whole disks.
 var ErrRisky = errors.New("the change is not safe now")
 
@@ -110,6 +115,7 @@ func heardShards(list *fleet.List, reports []Report) (count int) {
 // One keeper of each shard may be silent, if its seats and its address stay as they are: it gets the list from the others.
 func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List, progress func(string)) error {
 	gone := slices.DeleteFunc(slices.Clone(present.Keepers), func(k fleet.Keeper) bool { return next.Index(k.Key) >= 0 })
+	movedAt := time.Now()
 	for round := 0; ; round, gone = round+1, nil {
 		reports, err := Ask(ctx, operator, slices.Concat(next.Keepers, gone), seat.PublishRequest(next))
 		if err != nil {
@@ -125,8 +131,19 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 		if round > 0 { // no keeper has a list on disk as soon as it gets it
 			progress(why)
 		}
+		if !stuck(reports[:len(next.Keepers)]) {
+			movedAt = time.Now()
+		} else if time.Since(movedAt) > stuckFor {
+			return errStuck
+		}
 		time.Sleep(askEvery)
 	}
+}
+
+// stuck reports whether some keeper cannot fill a seat, and none that is ready in all its own is catching up, which may end that.
+func stuck(reports []Report) bool {
+	return slices.ContainsFunc(reports, func(r Report) bool { return r.answered() && r.Status.Stuck > 0 && r.Status.Unfilled > 0 }) &&
+		!slices.ContainsFunc(reports, func(r Report) bool { return r.answered() && r.Status.Ready == r.Status.Seats && r.Status.Behind > 0 })
 }
 
 func unsettled(present, next *fleet.List, reports []Report) string {

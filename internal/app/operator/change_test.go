@@ -209,3 +209,17 @@ func TestALossIsAcceptedOnlyByAllKeepersThatRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeFailsWhileItsSeatsStayStuck(t *testing.T) {
+	t.Parallel()
+	f, heirs := startFleet(t), []site{newSite(t), newSite(t)}
+	next := f.next(func(l *fleet.List) {
+		for i, heir := range heirs {
+			Check(l.Replace(l.Keepers[i].Key, heir.Keeper))
+			heir.start(t, f.list)
+		}
+	})
+	if err := Publish(Context(t), f.key, f.list, next, func(string) {}); err == nil || errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("it ends with %v", err)
+	}
+}
