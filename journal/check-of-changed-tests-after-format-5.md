@@ -22,10 +22,12 @@ A model that wrote none of the changes read them, up to 9fe0bc5c. Two existing c
 
 No older pinned seed changed, and no test from bd7c819 gained an expected-failure mark. A scan found no new test without an assertion. New skips concern root, file dates and long tests. Other copied cases equal their originals, except that `main_job.py` lacks an option and diagnostics.
 
-## Left to do
+## What became of the reader's requests
 
-- Make `keeper_mends_for_ever` reach its setting. `cases/run` accepts any exit of an open case, so CI will not notice.
-- `vouched_refill_hides_rollback` cuts a keeper off, where the tester's copy slows it. Keep both triggers.
-- Add the testers' `upgraded_keeper_never_gets_long_record`, `backup_takes_older_second_device` and `format5_from_now_fetches_all_history`.
-- Pin a seed for the keepers' gaps (5088b2b1). Three drawn suites with keepers pass without that excuse.
-- Record the 578 of 600 as a cost of the rollback fix.
+| Request | Result |
+| --- | --- |
+| Make `keeper_mends_for_ever` reach its setting | It reached it and passed in both runs since [its fix](bugs/keeper-mends-for-ever.md), unchanged. It is no longer open, so a miss now shows. |
+| Keep both triggers of `vouched_refill_hides_rollback` | `lagging_keeper_hides_rollback` has the slow line, and [found another bug](bugs/lagging-keeper-vouches.md). |
+| Add the testers' `upgraded_keeper_never_gets_long_record`, `backup_takes_older_second_device` and `format5_from_now_fetches_all_history` | Those scripts were not saved. By their names, `format5_keeper_never_gets_long_record` and `format5_backup_takes_second_device` are the first two. The third is still lacking. |
+| Pin a seed for the keepers' gaps (5088b2b1) | Not done. Three drawn suites with keepers pass without that excuse. |
+| Record the 578 of 600 as a cost | [Done](bugs/rollback-beside-lost-folder.md) |
