@@ -23,7 +23,7 @@ import (
 const catchUpWait, longCatchUpWait = 4 * time.Second, 15 * time.Second
 
 // membersWait is how long it first gives the members of a channel with keepers, who may hold what is confirmed and not kept.
-const membersWait = 2500 * time.Millisecond
+const membersWait = 3 * time.Second
 
 // doubtPoll is how often it then looks whether a doubt remains.
 const doubtPoll = 200 * time.Millisecond
@@ -126,16 +126,12 @@ func (m *moderator) CatchUp(joins bool) error {
 	return nil
 }
 
-// askMembers waits a while for a link to one, and then for what the neighbours have. All may be asleep, so it cannot fail.
+// askMembers waits a while for links to them, since the first may be behind too, and then for what the neighbours have. All may be asleep, so it cannot fail.
 func (c *Channel) askMembers(ctx context.Context, wait time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	for s := range c.Watch(ctx) {
-		if slices.ContainsFunc(s.Neighbours, func(n Neighbour) bool {
-			return !slices.ContainsFunc(s.Fleet.Keepers[:], func(k FleetKeeper) bool { return k.Key == n.Key })
-		}) {
-			break
-		}
+	for settled := false; !settled && ctx.Err() == nil; time.Sleep(leaverPoll) {
+		c.node.step(func(_ *engine.Node, now mono.Time) { settled = c.inner.AmongMembersSince() <= now.Add(-membersWait/2) })
 	}
 	ticket, err := c.beginSync()
 	answered := func(inner *engine.Channel) bool { return inner.NeighboursAnswered(ticket) }

@@ -50,17 +50,22 @@ func TestAMuteAsksMembersAsWellAsKeepers(t *testing.T) {
 	}
 	mod, modsLine := joinThroughSieve(t, ann.Invite())
 	bob, bobsLine := joinThroughSieve(t, ann.Invite())
+	cy, cysLine := joinThroughSieve(t, ann.Invite())
+	isCy := func(addr netip.AddrPort) bool { return int(addr.Port()) == cysLine.LocalAddr().(*net.UDPAddr).Port }
 	Check(ann.AsOwner(OwnerKey).SetRole(ctx, mod.Node.Key(), skein.Moderator))
 	Eventually(t, "the moderator to be ready", func() bool {
 		s := mod.Status()
-		return s.Role == skein.Moderator && s.Fleet.List > 0 && slices.ContainsFunc(s.Neighbours, func(n skein.Neighbour) bool { return n.Key == bob.Node.Key() })
+		links := func(m *Member) bool {
+			return slices.ContainsFunc(s.Neighbours, func(n skein.Neighbour) bool { return n.Key == m.Node.Key() })
+		}
+		return s.Role == skein.Moderator && s.Fleet.List > 0 && links(bob) && links(cy)
 	})
 	ann.Stop()
 	mod.Node.Sleep()
-	bobsLine.cut.Store(isKeeper)
+	bobsLine.cut.Store(func(addr netip.AddrPort) bool { return isKeeper(addr) || isCy(addr) })
 	id := bob.Say("an innocent post")
-	healsAt := time.Now().Add(300 * time.Millisecond)
-	modsLine.cut.Store(func(addr netip.AddrPort) bool { return !isKeeper(addr) && time.Now().Before(healsAt) })
+	healsAt := time.Now().Add(800 * time.Millisecond)
+	modsLine.cut.Store(func(addr netip.AddrPort) bool { return !isKeeper(addr) && !isCy(addr) && time.Now().Before(healsAt) })
 	mod.Node.Wake()
 	Check(mod.Admin().SetRole(ctx, bob.Node.Key(), skein.Reader))
 	if m, err := mod.Message(id); err != nil || m.Void {

@@ -3,6 +3,6 @@
 - **Found by** a model acting as tester, at 00d65edb (`cases/bugs/heir_with_budget_trims_last_copy.py`).
 - **How it showed** (real). The heir's budget trimmed a confirmed message, and a member that had been away never got it.
 - **Cause.** [An heir names its limits](heir-trims-last-copy.md), but left out its node's budget.
-- **Fix.** It names the budget as a byte limit. A channel's share may be less, but any budget is tighter than none.
+- **Fix.** It names an equal share of the budget as a byte limit. My first version named all of it, so an heir with the leaver's budget and more channels passed (`heir_shares_budget_with_other_channels`, found by a model that tested it).
 - **Test.** Seen to fail before: `TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway`.
 - **Cost,** by the code. A leaver with no limit waits for absent members if all its neighbours have budgets.

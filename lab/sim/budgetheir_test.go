@@ -3,12 +3,18 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/proto/engine"
 )
 
 func TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway(t *testing.T) {
 	t.Parallel()
 	s, ann, bob, cat, id := lastWords(t)
 	bob.do(func() { bob.node.SetBudget(bob.clock, 1<<30, func(error) {}) })
+	ann.do(func() { ann.node.SetBudget(ann.clock, 1<<30, func(error) {}) })
+	other := bob.invite
+	other.Secret[9]++
+	bob.do(func() { bob.node.Join(bob.clock, other, func(*engine.Channel, error) {}) }) // so his share is the smaller
 	s.wait(time.Second)
 	s.leaveInTurn(ann)
 	s.expect(!ann.gone(), "Ann waits")

@@ -402,3 +402,18 @@ func TestASourceVouchesOnlyForAPastThatItCanDate(t *testing.T) {
 		})
 	}
 }
+
+func TestAWelcomeAfterExpiredHistoryReachesAMemberFromNow(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	alice, cy := s.pair()
+	alice.retain(0, 5*time.Second)
+	cy.retain(0, 5*time.Second)
+	alice.say("old news")
+	s.wait(time.Minute)
+	bob := s.newcomer()
+	bob.invite.FromNow = true
+	bob.restart()
+	s.within(time.Minute, "they meet", func() bool { return len(alice.status().Neighbours) > 1 })
+	bob.hears(5*time.Second, alice.say("welcome"))
+}

@@ -70,6 +70,25 @@ func (h *History) ChooseStart(now mono.Time) {
 
 func undated(p *mesh.Peer) bool { return !p.Dialect().Has(link.DatedCuts) }
 
+// doubtedFrom is the floor of a source that cannot look back. Nothing lower could be fetched from it.
+func (h *History) doubtedFrom(source *mesh.Peer) uint64 {
+	if undated(source) {
+		return h.neighbours.At(source).floor
+	}
+	return wire.MaxHeight
+}
+
+// AmongMembersSince returns when the oldest link to one that is no keeper came up, or Never.
+func (h *History) AmongMembersSince() mono.Time {
+	since := mono.Never
+	for _, p := range h.member.Peers() {
+		if !h.member.IsKeeper(p) {
+			since = min(since, h.neighbours.At(p).metAt)
+		}
+	}
+	return since
+}
+
 // fetchStart asks a neighbour for its cut. If none can say what it had at the join, the member skips nothing.
 func (h *History) fetchStart(now mono.Time, peers []*mesh.Peer) {
 	if h.member.SinceJoining() > promptMeeting {
@@ -97,16 +116,16 @@ func (h *History) floors() (tops []uint64) {
 	return tops
 }
 
-// fetchedStart takes the end of the download. Past is nil if it failed.
-func (h *History) fetchedStart(now mono.Time, past *Past, undated bool) {
+// fetchedStart takes the end of the download. Past is nil if it failed. Its recent IDs from the height doubtedFrom on may follow the join.
+func (h *History) fetchedStart(now mono.Time, past *Past, doubtedFrom uint64) {
 	switch {
 	case past == nil:
 		h.failures, h.startAt, h.StartFailed = h.failures+1, now, true
 	case len(past.Recent) == 0 && past.Cut.Top() == 0:
 		h.blanks, h.startAt = h.blanks+1, now
 	default:
-		if undated {
-			for _, id := range past.Recent {
+		for _, id := range past.Recent {
+			if id.Height >= doubtedFrom {
 				h.ceiling = min(h.ceiling, id.Height-1)
 			}
 		}

@@ -7,12 +7,12 @@ import (
 )
 
 func TestAStartFromAnOlderNodeLeavesOutItsLatestMessages(t *testing.T) {
-	for undated, want := range map[bool]uint64{false: 52, true: 1} {
+	for from, want := range map[uint64]uint64{wire.MaxHeight: 52, 51: 51, 0: 1} {
 		h := new(History)
 		h.ceiling = 100
-		h.fetchedStart(1, &Past{Recent: []wire.ID{{Height: 50}, {Height: 51}}}, undated)
+		h.fetchedStart(1, &Past{Recent: []wire.ID{{Height: 50}, {Height: 51}}}, from)
 		if got := h.Waivers[0].Start; got != want {
-			t.Errorf("undated %v: the start is %d, want %d", undated, got, want)
+			t.Errorf("doubted from %d: the start is %d, want %d", from, got, want)
 		}
 	}
 }
