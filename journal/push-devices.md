@@ -32,7 +32,7 @@ It was also one large change. The gateway's errors, the back-off, the clock and 
 
 A row with no mark is an old phone's. An upgraded phone names the sum of the endpoint that it had, which ends that row. Each keeper derives such ends from the rows alone, so all make the same.
 
-**A reinstalled app looks just like a second device.** If its first word is an empty endpoint, it can only mean another folder's subscription, so that ends all the key's, as it did at bd7c819.
+**A reinstalled app looks just like a second device.** If it sets an empty endpoint before it has subscribed in any channel, it can only mean another folder's subscription, so that ends all the key's, as it did at bd7c819.
 The price is that a second device which begins that way silences the first until that one next subscribes. Its `Leave` ends only its own, since a lost push is worse than a needless one.
 So the variant `leave` of `reinstall_keeps_old_endpoint` fails, as it does at bd7c819. A reinstall with a new endpoint leaves the old one until the gateway says that it is gone, or for 90 days.
 
@@ -41,3 +41,5 @@ So the variant `leave` of `reinstall_keeps_old_endpoint` fails, as it does at bd
 A sleeper must be silent, and a pause must stop pushes. A phone that is pushed too much wakes, and can then pay. One that is pushed too little never wakes.
 So ends and pauses are tried during the app's call, for 2 s, and then only while awake. A resume is tried until it is through, every 15 s at the rarest, even by a node that was opened asleep.
 The other ways to keep that promise are a `Resume` that fails offline, which breaks released apps, or pushes during a pause.
+
+A model that tested this second design found eleven more faults. Most were [words that came late](bugs/late-words-on-pushes.md).

@@ -2,6 +2,8 @@ package keeper_test
 
 import (
 	"errors"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,5 +119,41 @@ func TestAPauseMutesOnlyOnceItIsStored(t *testing.T) {
 		if w.run(5 * time.Second); w.posts > 0 != killed {
 			t.Errorf("killed: %v, and there are %d posts", killed, w.posts)
 		}
+	}
+}
+
+func TestKeepersWithNoGatewayStillTakeAnEndOrAResume(t *testing.T) {
+	for _, resumes := range []bool{true, false} {
+		w := newPushWorld(t)
+		restartWith := func(g push.Gateway) {
+			w.world.gateway = g
+			for seat := range fleet.Seats {
+				w.restart(seat)
+			}
+		}
+		w.bob.pause(resumes)
+		if restartWith(nil); resumes {
+			w.bob.pause(false)
+		} else {
+			must(0, w.bob.subscribe(""))
+		}
+		restartWith(w.gateway)
+		w.ann.keep("news")
+		if w.run(5 * time.Second); w.posts > 0 != resumes {
+			t.Errorf("resumed: %v, and there are %d posts", resumes, w.posts)
+		}
+	}
+}
+
+func TestABackupHasTheFarewells(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.throwAway()
+	found, snapshot := false, must(w.bob.phone.Snapshot())
+	must(0, snapshot.Each(func(name string, _ int64, _ io.Reader) error {
+		found = found || strings.HasSuffix(name, ".farewell")
+		return nil
+	}))
+	if !found {
+		t.Error("it has none")
 	}
 }
