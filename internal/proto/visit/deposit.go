@@ -57,6 +57,7 @@ type share struct {
 	long bool
 	// ancestors is how many of those of what it lacks it is sent next.
 	ancestors int
+	parts     handing
 }
 
 func (d *deposit) last() *wire.Bundle { return d.messages[len(d.messages)-1] }
@@ -141,6 +142,12 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 	}
 	if p.bytes > shortDeposit && v.uploading(d) {
 		p = page{}
+	}
+	if v.uploads.small > 0 && !share.parts.whole {
+		if long := share.parts.firstLong(&p); long != nil {
+			v.handPart(now, d, seat, long)
+			return
+		}
 	}
 	wait := otherWay
 	if share.long = p.bytes > shortDeposit; p.bytes > 0 && len(share.lacks) > 0 || d == v.fill && voter.pause == 0 {

@@ -56,7 +56,7 @@ func (v *Visitor) storeFrom(height uint64) {
 	if height+firstDepth > v.member.Top() {
 		height = 0
 	}
-	v.noteThin(func(t *folder.Thin) { t.From = height })
+	v.noteThin(func(t *folder.Thin) { t.From, t.Density = height, cmp.Or(t.Density, int(v.density)) })
 }
 
 func (v *Visitor) makeWay() {
@@ -90,6 +90,6 @@ func (v *Visitor) resumed(from uint64) uint64 {
 // endDescent is called when no pass is needed.
 func (v *Visitor) endDescent() {
 	if v.descent = (descent{}); v.planned != (span{}) {
-		v.noteThin(func(t *folder.Thin) { t.From = 0 })
+		v.noteThin(func(t *folder.Thin) { t.From, t.Density, t.Part = 0, 0, folder.Part{} })
 	}
 }

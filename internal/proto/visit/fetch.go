@@ -26,6 +26,9 @@ type fetch struct {
 	urgent bool
 	// Of the named IDs under the height low, it asks for up to so many ancestors. No span reaches those, since most bundles there are history that it skips.
 	low, ancestors uint64
+	// Unless longest is 0, a bundle of the span that has more bytes comes in parts of that size. The visitor has so many of begun.
+	longest, had int
+	begun        wire.ID
 }
 
 // The first byte of the answer.
@@ -36,6 +39,8 @@ const (
 	pagePart
 	// The visitor's address follows.
 	pageBusy
+	// A part of the next bundle follows.
+	pageLong
 )
 
 func shortHash(id wire.ID) uint32 { return uint32(id.Prefix()) }
@@ -45,8 +50,11 @@ func (f fetch) append(b []byte) []byte {
 	for _, have := range f.haves {
 		b = binary.BigEndian.AppendUint32(b, have)
 	}
-	if b = append(wire.AppendIDs(b, f.named), flag(f.urgent)); f.ancestors > 0 {
+	if b = append(wire.AppendIDs(b, f.named), flag(f.urgent)); f.ancestors > 0 || f.longest > 0 {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, f.low), f.ancestors)
+	}
+	if f.longest > 0 {
+		b = wire.AppendID(binary.AppendUvarint(binary.AppendUvarint(b, uint64(f.longest)), uint64(f.had)), f.begun)
 	}
 	return b
 }
@@ -58,6 +66,9 @@ func readFetch(r *wire.Reader) fetch {
 	}
 	if f.named, f.urgent = r.IDs(nil, maxNamed), r.Byte() == 1; r.Len() > 0 {
 		f.low, f.ancestors = r.Uvarint(), r.Uvarint()
+	}
+	if r.Len() > 0 {
+		f.longest, f.had, f.begun = r.Count(pageBytes), r.Count(wire.MaxBundle), r.ID()
 	}
 	return f
 }
@@ -85,7 +96,11 @@ func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 			break
 		}
 		if _, had := slices.BinarySearch(f.haves, shortHash(id)); !had {
-			p.add(log.Bundle(id))
+			bundle := log.Bundle(id)
+			if f.longest > 0 && bundle != nil && len(bundle.Raw) > f.longest {
+				return f.stopAt(b, &p, bundle)
+			}
+			p.add(bundle)
 		}
 		next = id.Next()
 	}
@@ -99,6 +114,17 @@ func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 		return p.appendCompact(wire.AppendID(append(b, pagePart), next))
 	}
 	return p.appendCompact(append(b, pageWhole))
+}
+
+// stopAt appends an answer that ends before a long bundle, or else holds its next part.
+func (f fetch) stopAt(b []byte, p *page, long *wire.Bundle) []byte {
+	if len(p.bundles) > 0 {
+		return p.appendCompact(wire.AppendID(append(b, pagePart), long.ID))
+	}
+	if long.ID != f.begun {
+		f.had = 0
+	}
+	return partOf(long, f.had, f.longest).append(append(b, pageLong))
 }
 
 // addAncestors adds them as far as the page has room, each after a bundle that cites it.

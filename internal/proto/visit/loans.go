@@ -226,23 +226,34 @@ func (d *Desk) takeLoans(now mono.Time, raws [][]byte) {
 	if l.bytes == before {
 		return
 	}
-	l.lentAt = now
-	l.shrink(deskLoans)
-	d.keeper.Allowance().charge(l)
+	d.chargeLoans(now)
 	for i := range l.wishes {
 		_, l.wishes[i].unmet = d.trace(l.wishes[i].wish)
 	}
 }
 
-func (l *loans) add(b *wire.Bundle) {
-	if l.lent == nil {
+// chargeLoans follows new ones.
+func (d *Desk) chargeLoans(now mono.Time) {
+	d.loans.lentAt, d.due = now, min(d.due, now.Add(loanLife))
+	d.loans.shrink(deskLoans)
+	d.keeper.Allowance().charge(&d.loans)
+	d.shelf.Touch()
+}
+
+func (l *loans) add(b *wire.Bundle) { l.put(b.ID, loan{b.Raw, len(b.Raw), slices.Clone(b.Parents)}) }
+
+func (l *loans) put(id wire.ID, next loan) {
+	if l.remove(id); l.lent == nil {
 		l.lent = map[wire.ID]loan{}
 	}
-	if old, known := l.lent[b.ID]; known {
-		l.bytes, l.order = l.bytes-old.size(), slices.DeleteFunc(l.order, func(id wire.ID) bool { return id == b.ID })
+	l.lent[id], l.order, l.bytes = next, append(l.order, id), l.bytes+next.size()
+}
+
+func (l *loans) remove(id wire.ID) {
+	if old, known := l.lent[id]; known {
+		l.bytes, l.order = l.bytes-old.size(), slices.DeleteFunc(l.order, func(other wire.ID) bool { return other == id })
+		delete(l.lent, id)
 	}
-	l.lent[b.ID], l.order = loan{b.Raw, len(b.Raw), slices.Clone(b.Parents)}, append(l.order, b.ID)
-	l.bytes += l.lent[b.ID].size()
 }
 
 // shrink empties the oldest loans, and then drops them. Of one branch those are the highest, which its borrower can use last.

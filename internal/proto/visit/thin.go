@@ -17,14 +17,19 @@ const (
 	slowPage = 750 * time.Millisecond
 	// Small pages begin at smallestPage bytes, and grow until they have the usual size.
 	smallestPage = 4 << 10
+	// From a round trip of farTrip, the next wake tries usual pages again once small ones have brought farBytes.
+	farTrip, farBytes = 200 * time.Millisecond, 32 << 10
 )
 
 // thinning is the state of that in one wake.
 type thinning struct {
 	// small is the size of the next page while they are small, and otherwise 0.
 	small int
-	// asked is true once a page has been asked for, and proven once the lowest of usual ones has come.
+	// asked is true once a page has been asked for, and proven once the line has shown that it is not thin.
 	asked, proven bool
+	// idleTrip is the round trip before the first, and brought counts the bytes of all.
+	brought  int
+	idleTrip time.Duration
 }
 
 // nextPage returns how many pages may be on their way, and how many heights the next one spans from a height.
@@ -32,12 +37,17 @@ func (v *Visitor) nextPage(from uint64) (room int, heights uint64) {
 	if !v.asked && v.member.Thin().Down {
 		v.small = smallestPage
 	}
+	v.idleTrip = cmp.Or(v.idleTrip, v.Sessions.Trip())
+	v.density = cmp.Or(v.density, float64(v.member.Thin().Density))
 	if v.asked = true; v.small == 0 {
 		return maxPulls, v.stride(pageBytes)
 	}
 	// The size of a height is unknown at first, and the heights just under the log's top bring little.
 	growth, top := uint64(v.small/smallestPage), v.member.Top()
-	return 1, min(v.stride(v.small), growth*growth*growth) + min(max(top+1, from)-from, firstDepth)
+	if heights = v.stride(v.small); v.member.Thin().Density == 0 {
+		heights = min(heights, growth*growth*growth)
+	}
+	return 1, heights + min(max(top+1, from)-from, firstDepth)
 }
 
 // noteSlowPage is called while pages are on their way.
@@ -47,13 +57,22 @@ func (v *Visitor) noteSlowPage(now mono.Time) {
 	}
 }
 
-// notePage takes one that has come with so many bytes. The line counts as thin until a usual page has been of use, or a pass has ended.
+// notePage takes one that has come with so many bytes.
 func (v *Visitor) notePage(p *pull, bytes int) {
 	v.proven = v.proven || v.small == 0 && p.from.Height <= v.reached()
 	if v.small > 0 && bytes > 4*v.small { // it was one long message, and so would the next ones be
 		v.small = bytes * 3 / 2
 	}
-	if v.small = unlessUsual(2 * v.small); v.proven || len(v.pulls)+len(v.spans) == 0 {
+	v.judgeLine(bytes)
+	v.small = unlessUsual(2 * v.small)
+}
+
+// judgeLine follows a page or a part. The line counts as thin until a usual page has been of use, or a pass has ended. A far line
+// is soon given another try, since its pages are slow even if it is wide, and single ones leave it idle.
+func (v *Visitor) judgeLine(bytes int) {
+	v.brought += bytes
+	wide := v.small > 0 && v.idleTrip >= farTrip && v.brought >= farBytes
+	if v.proven = v.proven || wide; v.proven || len(v.pulls)+len(v.spans) == 0 {
 		v.noteThin(func(t *folder.Thin) { t.Down = false })
 	}
 }

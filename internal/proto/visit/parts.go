@@ -1,0 +1,163 @@
+package visit
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// On a thin line, one bundle may take longer than any wake. It then travels in parts. A visitor stores those that it has fetched,
+// and a keeper holds those of a deposit with its loans.
+
+// longBundle is over how many bytes a bundle does so, and the size of a part.
+const longBundle = 6 << 10
+
+// part is some bytes of a bundle of that length, from an offset.
+type part struct {
+	id             wire.ID
+	length, offset int
+	bytes          []byte
+}
+
+func partOf(b *wire.Bundle, offset, size int) part {
+	offset = min(offset, len(b.Raw))
+	return part{b.ID, len(b.Raw), offset, b.Raw[offset:min(offset+size, len(b.Raw))]}
+}
+
+func (p part) append(b []byte) []byte {
+	return appendSized(binary.AppendUvarint(binary.AppendUvarint(wire.AppendID(b, p.id), uint64(p.length)), uint64(p.offset)), p.bytes)
+}
+
+func readPart(r *wire.Reader) part {
+	p := part{r.ID(), r.Count(wire.MaxBundle), r.Count(wire.MaxBundle), r.Sized()}
+	if p.offset+len(p.bytes) > p.length {
+		r.Fail()
+	}
+	return p
+}
+
+// after returns the bytes so far with those of p, if it follows them.
+func (p part) after(had []byte) []byte {
+	if len(had) > p.length { // it has been redacted since
+		had = nil
+	}
+	if p.offset != len(had) {
+		return had
+	}
+	return slices.Concat(had, p.bytes)
+}
+
+// storedPart returns the start of a bundle that the member has fetched.
+func (v *Visitor) storedPart() (wire.ID, []byte) {
+	stored := v.member.Thin().Part
+	had, _ := base64.StdEncoding.DecodeString(stored.Bytes) // the whole is verified
+	return stored.ID, had
+}
+
+// takePart takes an answer to a fetch that holds one.
+func (v *Visitor) takePart(now mono.Time, p *pull, next part) {
+	id, had := v.storedPart()
+	if id != next.id {
+		had = nil
+	}
+	if v.small = max(v.small, longBundle); now.Sub(p.askedAt) < slowPage/2+v.Sessions.Trip() {
+		v.small = min(2*v.small, pageBytes/2)
+	}
+	v.density = max(v.density, float64(next.length))
+	var stored folder.Part
+	if had = next.after(had); len(had) < next.length {
+		stored = folder.Part{ID: next.id, Bytes: base64.StdEncoding.EncodeToString(had)}
+		v.endPull(p, span{next.id, p.below})
+	} else {
+		rest := []span{{next.id.Next(), p.below}}
+		if next.id == v.named[len(v.named)-1] { // the pass was for no more
+			rest = nil
+		}
+		v.endPull(p, rest...)
+		v.member.Take(p.source.Key, [][]byte{had}, v.beginTaking())
+	}
+	v.noteThin(func(t *folder.Thin) { t.Part = stored })
+	v.judgeLine(len(next.bytes))
+}
+
+// handing is how far a long bundle of a deposit has come at one keeper.
+type handing struct {
+	id wire.ID
+	// had is how many of its bytes the keeper has.
+	had int
+	// done holds those that it has all of, and whole is true if it takes no parts.
+	done  []wire.ID
+	whole bool
+}
+
+// firstLong cuts a page off before a bundle that must go in parts. It returns that bundle if its turn has come.
+func (h *handing) firstLong(p *page) (long *wire.Bundle) {
+	short := page{limit: p.limit}
+	for _, b := range p.bundles {
+		if slices.Contains(h.done, b.ID) {
+			continue
+		}
+		if len(b.Raw) > max(longBundle, p.limit) {
+			long = b
+			break
+		}
+		short.add(b)
+	}
+	if *p = short; len(short.bundles) > 0 {
+		return nil
+	}
+	return long
+}
+
+// handPart sends a keeper the next part. The first is empty, and asks how much earlier wakes have brought.
+func (v *Visitor) handPart(now mono.Time, d *deposit, seat int, b *wire.Bundle) {
+	share, voter := &d.shares[seat], &d.voters[seat]
+	h, next := &share.parts, partOf(b, share.parts.had, max(longBundle, v.uploads.small))
+	if h.id != b.ID {
+		next = partOf(b, 0, 0)
+	}
+	share.long = true
+	voter.call = v.ask(now, seat, kindPart, next.append(nil), func(then mono.Time, s standing, rest *wire.Reader) {
+		h.id, h.had, share.long = b.ID, rest.Count(len(b.Raw)), false
+		if h.whole = s.refusal != 0 || rest.Err() != nil; h.had == len(b.Raw) {
+			h.done = append(h.done, b.ID)
+		}
+		v.noteReceipt(len(next.bytes) > 0 && then.Sub(now) < slowPage/2)
+		voter.call, voter.againAt = nil, then
+	})
+	voter.call.Urgent = true
+}
+
+// takePart answers with how many bytes of the bundle the keeper has.
+func (d *Desk) takePart(now mono.Time, request session.Request, r *wire.Reader) fleet.Refusal {
+	next, from := readPart(r), request.From()
+	answer := func(had int) { d.answer(request, binary.AppendUvarint(nil, uint64(had))) }
+	if r.Err() != nil {
+		return fleet.NotUnderstood
+	}
+	if refusal := d.shelf.RefusesDeposit(); refusal != 0 {
+		return refusal
+	}
+	place := next.id // which no other visitor's parts can spoil
+	for i := range place.Hash {
+		place.Hash[i] ^= from[i]
+	}
+	switch had := next.after(d.loans.lent[place].raw); {
+	case d.shelf.Holds(next.id):
+		answer(next.length)
+	case len(had) == next.length:
+		d.loans.remove(place)
+		d.shelf.TakeDeposit(from, [][]byte{had}, false, func(mono.Time, bool) { answer(next.length) })
+	default:
+		d.loans.put(place, loan{raw: had})
+		d.chargeLoans(now)
+		answer(len(had))
+	}
+	return 0
+}

@@ -1,0 +1,50 @@
+package visit
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALongMessageIsFetchedOverSeveralColdWakes(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.phone(), w.phone()
+	give(ann.write(1, 60_000), w.keepers...)
+	give(ann.write(1, 100), w.keepers...)
+	bob.downlink = 16_000
+	for range 14 {
+		bob.wakeCold(2 * time.Second)
+	}
+	if len(bob.log) != 2 || bob.thin.Part.Bytes != "" {
+		t.Errorf("Bob has %d messages, and stores a part of %d bytes", len(bob.log), len(bob.thin.Part.Bytes))
+	}
+}
+
+func TestALongMessageIsDepositedOverSeveralColdWakes(t *testing.T) {
+	w := newWorld(t, 1)
+	for _, k := range w.keepers {
+		k.downlink = 16_000
+	}
+	ann := w.phone()
+	ann.write(1, 60_000)
+	ann.write(1, 100)
+	for range 12 {
+		ann.wakeCold(2 * time.Second)
+	}
+	if !ann.allKept() {
+		t.Errorf("%d messages are not kept", len(ann.unkept))
+	}
+}
+
+// Pages that span too many heights are cut short, and those above the first are then parked in vain.
+func TestLaterWakesKnowHowDenseTheBacklogIs(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	give(bob.chain(2000, 2000), w.keepers...)
+	w.loss = 0.15
+	for range 15 {
+		bob.wakeCold(10 * trip)
+	}
+	if len(bob.log) != 2000 {
+		t.Errorf("Bob has %d messages", len(bob.log))
+	}
+}
