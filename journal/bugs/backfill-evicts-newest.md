@@ -1,0 +1,8 @@
+# Old history pushed the newest kept messages out of the keepers
+
+- **Found by** a model acting as tester, at 00d65edb (`cases/bugs/old_history_evicts_newest_kept.py`, `kept_message_is_evicted_by_its_history.py` and `restored_keeper_evicts_siblings_news.py`).
+- **How it showed** (real). Under `--retain-bytes`, a sleeper's `Sync` succeeded without the channel's newest message.
+- **Cause.** History that fills a hole enters the log last, and the log is trimmed from its start.
+- **Fix.** A keeper stores how many bytes came late, and adds them to its limit until all before them has gone. Declining such history would leave visitors without it. Filling only up to the limit would keep the oldest part, and lose the newest message at the next send.
+- **Test.** Seen to fail before: `TestOldHistoryDoesNotPushOutNewerMessages`.
+- **Cost,** by the code. A channel exceeds the limit by that history until new messages have displaced it. Only a quota bounds it.
