@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/lab/scenario"
 )
 
@@ -81,5 +82,24 @@ func (c *chaos) planAttach() {
 	}
 	if c.AttachAt > 0 {
 		m.at(m.run.scenario.Start().Add(c.AttachAt), attach)
+		m.at(m.run.scenario.End().Add(briefSettle/4), func(now mono.Time) { // a call may have waited since before the pass died
+			if m.run.fleet.passIsDead() {
+				attach(now)
+			}
+		})
 	}
+}
+
+// passIsDead reports whether every keeper that the apps' pass names has moved or been replaced. No protocol can find the fleet by it.
+func (f *keeperFleet) passIsDead() bool {
+	return !slices.ContainsFunc(f.pass.List.Keepers, func(k fleet.Keeper) bool { return slices.Contains(f.list.Keepers, k) })
+}
+
+// passForAttach returns the apps' pass. Only if that is dead, and the fleet is attached late, has the operator given them a new one.
+func (f *keeperFleet) passForAttach() fleet.Pass {
+	pass := f.pass
+	if f.run.chaos.AttachAt > 0 && f.passIsDead() {
+		pass.List = f.list
+	}
+	return pass
 }
