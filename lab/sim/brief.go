@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/lab/scenario"
 )
 
@@ -102,4 +103,10 @@ func (f *keeperFleet) passForAttach() fleet.Pass {
 		pass.List = f.list
 	}
 	return pass
+}
+
+// searchesUnreported is waitsUnreported for a process that has been ended since its visit.
+func (s *seat) searchesUnreported() bool {
+	waits := s.channel.Settings().Waits
+	return len(s.channel.Status().Missing) == 0 && slices.ContainsFunc(waits.Denied, func(id wire.ID) bool { return !s.channel.Had(id) })
 }
