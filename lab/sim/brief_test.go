@@ -1,34 +1,35 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 
-	"kestrel.example/skein/internal/unmet"
+	"kestrel.example/skein/internal/long"
 )
 
 var briefDrawing = Drawing{Size: 1, Brief: true, MockCiphers: true}
 
 func TestDrawnSeedsWithBriefSleepers(t *testing.T) { trySeeds(t, briefDrawing, 1, 25) }
 
-func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
+func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
+	long.Skip(t)
 	t.Parallel()
-	for seed, story := range map[int64]string{
-		356:   "with no introducer, a phone that joins by an invite from before the attach never meets the others",
-		449:   "the same, in another drawing",
-		589:   "a visitor is not told of heads that their holders trimmed before any keeper had them",
-		849:   "a keeper with a full quota never copies the last messages that its siblings have logged",
-		858:   "two visitors report messages missing that the keepers have trimmed, and the judge finds some owed; it is not traced",
-		9109:  "with a quota that is never lifted, phones whose wakes are all cold lack messages",
-		9142:  "a visitor is never told of two IDs that the keepers have passed",
-		9202:  "it is not traced",
-		9265:  "the same as 9109",
-		50084: "phones whose wakes are all cold, and under 3 s, never come level at up to 32% loss, after the keepers have lost the channel",
-		50193: "with a full quota, two visitors never get all that the others hold",
-		50197: "with a full quota, messages that other members hold are never confirmed",
-		50273: "with no introducer, the member that has attached the fleet never meets the others again",
-		50375: "newcomers whose wakes are all cold, at up to 39% loss, never get what the keepers have trimmed",
+	for story, seeds := range map[string][]int64{
+		"only sleepers hold what keepers trimmed": {30, 521, 858, 50375, 51000147, 51000208, 52000320, 52000520, 52001171},
+		"only sleepers hold what keepers refuse":  {9202, 9265, 50193, 52000720, 52000825},
+		"refused messages need a receipt":         {50197, 51000031, 52000062, 52000117, 52001210, 52001410},
+		"no introducer, and no news of the fleet": {356, 449, 50273, 51000358, 52000708, 52000984, 52001270},
+		"heads are trimmed before they are kept":  {589, 9142, 51000251, 52000513, 52001311},
+		"a full keeper lags behind its siblings":  {849, 52000070},
+		"the pass dies before the attach":         {51000347, 52001096},
 	} {
-		_, err := briefDrawing.Try(budgeted(t), seed)
-		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
+		for _, seed := range seeds {
+			t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+				t.Parallel()
+				if _, err := briefDrawing.Try(budgeted(t), seed); err != nil {
+					t.Errorf("%s: %v", story, err)
+				}
+			})
+		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/long"
-	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/scenario"
 )
 
@@ -124,17 +123,4 @@ func TestNeedsThatCannotBeMetDoNotJamACrowdOfSleepers(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The keepers have trimmed a branch, and only other brief wakers hold it. A phone that is ended after each wake fetches it
-// from the top, and loses what it has parked before it reaches the end.
-func TestSeedsInWhichColdWakesNeverFinishATrimmedBranch(t *testing.T) {
-	t.Parallel()
-	var failed []int64
-	for _, seed := range []int64{30, 521} {
-		if _, err := (Drawing{Size: 1, MockCiphers: true, Brief: true}).Try(budgeted(t), seed); err != nil {
-			failed = append(failed, seed)
-		}
-	}
-	unmet.Bound(t, len(failed) == 0, "seeds %v fail", failed)
 }
