@@ -20,6 +20,9 @@ import (
 // maxBidding is how many farewells are on their way at once. Each has its turn for biddingTurn while others wait.
 const maxBidding, biddingTurn = 64, 10 * time.Second
 
+// upgradeWait is how soon keepers are asked again that did not know the call.
+const upgradeWait = 10 * time.Minute
+
 // Farewells brings those to the keepers. It also knows when a channel that is off the network may tell them of its pushes.
 type Farewells struct {
 	Lists   *Lists
@@ -40,6 +43,8 @@ type farewell struct {
 	// errand is nil unless it is on its way, which it has been since beganAt.
 	errand  *visit.Errand
 	beganAt mono.Time
+	// againAt is when keepers that did not know the call may have been upgraded.
+	againAt mono.Time
 }
 
 // caller waits for the keepers to be told of a channel's pushes.
@@ -82,13 +87,15 @@ func (f *Farewells) drop(channel wire.ChannelID) {
 	}
 }
 
-// hold takes back a channel's that is on its way.
-func (f *Farewells) hold(channel wire.ChannelID) {
+// hold takes back a channel's that is on its way, and returns it or a zero one.
+func (f *Farewells) hold(channel wire.ChannelID) folder.Farewell {
 	for _, w := range f.owed {
 		if w.Channel == channel {
 			w.hush()
+			return w.Farewell
 		}
 	}
+	return folder.Farewell{}
 }
 
 func (w *farewell) hush() {
@@ -155,10 +162,13 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 	if len(f.owed) > 0 {
 		online, bidding := f.awake || f.anyGuest(func(g *Guest) bool { return g.member.Awake() }), 0
 		for _, w := range slices.Clone(f.owed) {
-			if online && bidding < maxBidding || f.awaited(w.Channel) && (online || w.Known) {
+			switch {
+			case now < w.againAt:
+				f.due = min(f.due, w.againAt)
+			case online && bidding < maxBidding || f.awaited(w.Channel) && (online || w.Known):
 				bidding++
 				f.bid(now, w)
-			} else {
+			default:
 				w.hush()
 			}
 		}
@@ -197,9 +207,9 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 	case list != nil || err != nil && !w.Known:
 		f.drop(w.Channel)
 		f.due = now
-	case err != nil: // the keepers may have been upgraded by the next start
-		f.forget(w.Channel)
-		f.due = now
+	case err != nil:
+		w.hush()
+		w.againAt, f.due = now.Add(upgradeWait), now
 	case len(f.owed) <= maxBidding:
 		f.due = min(f.due, w.errand.Deadline())
 	case now.Sub(w.beganAt) < biddingTurn:

@@ -3,6 +3,7 @@ package guest
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ type subscription struct {
 	barred, unmarked bool
 	// crowded is true if they have refused the last one because the key has too many devices.
 	crowded bool
+	// sweeping is true while the call that ends all the key's subscriptions waits. It then needs no clock to spare later ones.
+	sweeping bool
 	// doubted is true once a folder that is recovering has ceased to trust what it has stored of their state.
 	doubted bool
 	// insists is true once it has repeated its subscription in order to end a pause.
@@ -53,7 +56,7 @@ func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	// A folder with nothing of its own to end means the key's subscriptions, as after the app was installed anew.
 	sweeps := hasNone && (s.crowded || !told.Heard && settings.FirstMark == nil && !g.config.Farewells.anyGuest((*Guest).hasSubscribed))
 	if g.setSubscription(target); sweeps {
-		told.SweptAt = push.SerialAt(g.member.Wall())
+		told.SweptAt, s.sweeping = push.SerialAt(g.member.Wall()), g.member.Visitor() != nil
 	} else if hasNone && !told.Heard && settings.FirstMark != nil && len(settings.EarlierScopes) == 0 { // it may have forgotten an older version's
 		told.Heir = fleet.AnyEndpoint
 	}
@@ -64,6 +67,10 @@ func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	}
 	return func() {
 		s.callers = slices.DeleteFunc(s.callers, func(other *func(error)) bool { return other == &done })
+		if sweeps && s.sweeping {
+			s.sweeping = false
+			g.stopOffering()
+		}
 		g.member.Touch()
 	}
 }
@@ -93,11 +100,12 @@ func (g *Guest) wantsPushes() bool {
 func (g *Guest) setSubscription(target push.Target) {
 	g.stopOffering()
 	g.subscription = subscription{offered: g.subscription.offered, callers: g.subscription.callers, storing: g.subscription.storing, doubted: true}
-	g.config.Farewells.hold(g.channel())
+	owed := g.config.Farewells.hold(g.channel())
 	g.config.Writer.Amend(func(s *folder.Settings) {
 		if s.Fleet.Told = s.Fleet.Marked(); !s.Fleet.Pending {
 			s.Fleet.Told.Earlier = s.Fleet.Subscription
 		}
+		s.Fleet.Told.Heir = cmp.Or(s.Fleet.Told.Heir, owed.Heir)
 		s.Fleet.Subscription, s.Fleet.Pending = (*folder.Subscription)(&target), true
 	})
 }
@@ -153,6 +161,8 @@ func (g *Guest) Part() *folder.Farewell {
 	if g.subscription.parted = true; farewell == nil || g.subscription.ended {
 		return nil
 	}
+	owed := g.config.Farewells.hold(g.channel())
+	farewell.Heir, farewell.Known = cmp.Or(farewell.Heir, owed.Heir), farewell.Known || owed.Known
 	g.config.Farewells.add(*farewell)
 	return farewell
 }
@@ -217,6 +227,9 @@ func (g *Guest) offerSubscription() {
 		}
 	}
 	rider := push.Rider{Sweep: told.SweptAt}
+	if s.sweeping && told.SweptAt != 0 {
+		rider.Sweep = math.MaxUint64
+	}
 	if stored.Pending && !told.Earlier.Live() { // otherwise its app may be owed a push of those
 		rider.Known = g.member.Visitor().Known()
 	}

@@ -157,3 +157,33 @@ func TestABackupHasTheFarewells(t *testing.T) {
 		t.Error("it has none")
 	}
 }
+
+func TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits(t *testing.T) {
+	w := newPushWorld(t)
+	tablet := w.tablet()
+	tablet.phone.skew = -time.Hour
+	must(0, tablet.subscribe(""))
+	w.ann.keep("news")
+	w.expect()
+}
+
+func TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription(t *testing.T) {
+	for _, subscribes := range []bool{true, false} {
+		w := newPushWorld(t)
+		settings := must(folder.PeekSettings(w.bob.phone.disk, w.bob.ID()))
+		settings.Fleet.Told = folder.Told{}
+		must(0, folder.SaveSettings(w.bob.phone.disk, settings))
+		bob := w.bob.reopened()
+		bob.phone.Sleep(w.now)
+		bob.throwAway()
+		bob = bob.phone.join(1)
+		must(0, bob.attach(w.pass(fleet.Admission{Account: "app"})))
+		if subscribes {
+			must(0, bob.subscribe("new"))
+		}
+		bob.throwAway()
+		if owed := folder.LoadFarewells(bob.phone.disk, time.Time{}); len(owed) != 1 || owed[0].Heir != fleet.SumOf("bob") || !owed[0].Known {
+			t.Errorf("subscribed: %v, and %d farewells do not name it", subscribes, len(owed))
+		}
+	}
+}
