@@ -54,8 +54,8 @@ func (o *Outbox) noteHeld(now mono.Time) *folder.Held {
 }
 
 // EndStay precedes the sleep of a member whose keepers refuse its messages. It may meet a holder only for a moment, so the
-// time for which it has just asked and dialled in vain counts towards their wait. It has store called if that has grown.
-func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, store func(folder.Held)) {
+// time for which it has just asked and dialled in vain counts towards their wait. Amend stores that.
+func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, amend func(change func(*folder.Settings))) {
 	if len(peers) == 0 || o.logged == 0 {
 		return
 	}
@@ -71,6 +71,6 @@ func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, store func(folder.He
 	}
 	if held != o.held {
 		o.held = held
-		store(held)
+		amend(func(s *folder.Settings) { s.Held = held })
 	}
 }
