@@ -19,7 +19,7 @@ const (
 	streamBytes, streamStall = 128 << 10, 500 * time.Millisecond
 	// A segment that is lost again waits streamTimeout, and twice as long each time, up to streamTries.
 	streamTimeout, streamTries = 200 * time.Millisecond, 4
-	// longestSearch is the most that an opening takes, besides its round trips.
+	// longestSearch is the most that a phone's first opening takes, besides its round trips. Later ones go straight to that server.
 	longestSearch = 1500 * time.Millisecond
 )
 
@@ -34,6 +34,7 @@ type tunnel struct {
 	// gate is nil while the tunnel is closed.
 	gate     *consent.Gate
 	opening  bool
+	search   time.Duration
 	up, down stream
 }
 
@@ -48,7 +49,7 @@ func (c *chaos) planTunnel() {
 		return
 	}
 	if rng := rand.New(rand.NewPCG(uint64(c.m.run.scenario.Seed), uint64(c.m.index)<<8|'t')); rng.Float64() < c.Tunnels {
-		c.m.tunnel = &tunnel{m: c.m, rng: rng}
+		c.m.tunnel = &tunnel{m: c.m, rng: rng, search: time.Duration(rng.Int64N(int64(longestSearch)))}
 	}
 }
 
@@ -65,6 +66,7 @@ func (t *tunnel) open(mono.Time) {
 	if t.opening = false; m.node == nil || m.frozen || m.muted {
 		return
 	}
+	t.search = 0
 	m.readdress()
 	m.nat = (&impair.Profile{NAT: impair.Public}).NewNAT(listenPort) // the gate does that job
 	t.gate, t.up, t.down = consent.NewGate([32]byte{byte(m.index), byte(m.index >> 8), byte(m.moves), byte(m.moves >> 8)}), stream{}, stream{}
@@ -102,7 +104,7 @@ func (h *host) envelop(to netip.AddrPort, packet []byte) []byte {
 		return t.gate.Out(h.clock, to, packet)
 	case !t.opening:
 		t.opening = true
-		h.at(h.clock.Add(3*t.trip()+time.Duration(t.rng.Int64N(int64(longestSearch)))), t.open)
+		h.at(h.clock.Add(3*t.trip()+t.search), t.open)
 	}
 	return nil
 }
