@@ -43,3 +43,14 @@ So ends and pauses are tried during the app's call, for 2 s, and then only while
 The other ways to keep that promise are a `Resume` that fails offline, which breaks released apps, or pushes during a pause.
 
 A model that tested this second design found eleven more faults. Most were [words that came late](bugs/late-words-on-pushes.md).
+
+## Recorded runs
+
+`pushes_run.py` now has shared keys, failing endpoints, purges, pauses and clock steps. All runs are real, with ntfy, 30 channels and 10-20% loss, and had all five.
+
+| Seeds | Further faults | Result |
+| --- | --- | --- |
+| 7101, 7102 | ntfy restarts | No push missed. The checker took a purge's void posts for altered ones, and was corrected. |
+| 7201-7204, with a front in Python | As below | Two had pushes up to 80 s late, and redacted texts; two timed out. The front passed on about 20 posts a second from a queue of 1,024, so it became an nginx. |
+| 7201-7206, 7208 | ntfy restarts; power cuts at all keepers; wipes and replacements | Four passed. 7205 found [a second fault with clocks](bugs/corrected-clock-drops-pushes.md). In 7208 one push took 47 s, where 45 are allowed: its endpoint or keepers were down nearly throughout. In 7204 the fleet got stuck in a replacement, and the run was stopped. |
+| 7301-7310, and 7205 again | ntfy restarts | All passed. The ten owed 7,476 pushes, with a p99 of 12-24 s. |

@@ -5,5 +5,5 @@
 - **Cause.** A word was dated when it was sent, and not when the app said it. A later call dropped an earlier debt before the keepers had either. A restored folder trusted its note of their state, and a pause was told although the disk had refused it. And a folder counted as new in each channel by itself.
 - **Fix.** The dates of a resume and of an end for the whole key are stored. That end rides on whichever word goes next. A farewell waits until the keepers have its successor. Each `Pause`, `Resume` and recovery tells them again, and changes only a row with the same endpoint. A pause is told only once it is stored.
 - **Test.** The seven in `internal/proto/keeper/latewords_test.go`, seen to fail.
-- **Then** a slow clock made that end miss (`slow_clock_sweep_ends_nothing`), so it goes by date only once its call has given up. And a farewell's successor now inherits the endpoint that it was to end. `TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits` and `TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription`, seen to fail.
+- **Then** a slow clock made that end miss (`slow_clock_sweep_ends_nothing`), so it goes by date only once its call has given up. And a farewell's successor now inherits the endpoint that it was to end (`format5_rejoin_keeps_discarded_endpoint`). `TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits` and `TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription`, seen to fail.
 - **Cost.** A repeated `Pause` or `Resume` takes a round trip. A reinstalled app must end the key's subscriptions in all channels before it subscribes in any.
