@@ -51,6 +51,6 @@ A model that tested this second design found eleven more faults. Most were [word
 | Seeds | Further faults | Result |
 | --- | --- | --- |
 | 7101, 7102 | ntfy restarts | No push missed. The checker took a purge's void posts for altered ones, and was corrected. |
-| 7201-7204, with a front in Python | As below | Two had pushes up to 80 s late, and redacted texts; two timed out. The front passed on about 20 posts a second from a queue of 1,024, so it became an nginx. |
+| 7201-7204, with a front in Python | As below | Two had pushes over a minute late, and redacted texts; two timed out. The front passed on about 20 posts a second from a queue of 1,024, so it became an nginx. |
 | 7201-7206, 7208 | ntfy restarts; power cuts at all keepers; wipes and replacements | Four passed. 7205 found [a second fault with clocks](bugs/corrected-clock-drops-pushes.md). In 7208 one push took 47 s, where 45 are allowed: its endpoint or keepers were down nearly throughout. In 7204 the fleet got stuck in a replacement, and the run was stopped. |
 | 7301-7310, and 7205 again | ntfy restarts | All passed. The ten owed 7,476 pushes, with a p99 of 12-24 s. |
