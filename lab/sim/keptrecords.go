@@ -63,7 +63,7 @@ func (f *keeperFleet) reviewRecords() error {
 					return err
 				}
 			}
-			if h.view == (fleet.View{}) && h.inner.Status(h.mono()).Stuck > 0 {
+			if f.twoLost && h.view == (fleet.View{}) && h.inner.Status(h.mono()).Stuck > 0 {
 				room.withheldUntil[h.index] = f.run.now.Add(cmp.Or(f.run.chaos.FaultMemory, plan.FaultMemory))
 			}
 			if err := f.checkServed(room, h); err != nil {
@@ -147,4 +147,16 @@ func (f *keeperFleet) unrecorded() error {
 		}
 	}
 	return nil
+}
+
+// disowned reports whether a running member's records leave the fleet no role.
+func (f *keeperFleet) disowned(channel wire.ChannelID) bool {
+	return slices.ContainsFunc(f.rooms[channel].members, func(phone int32) bool {
+		m := f.run.members[phone]
+		if m.node == nil || m.node.Channel(channel) == nil {
+			return false
+		}
+		state, err := m.node.Channel(channel).Policy()
+		return err == nil && state.Admits(m.node.Key()) && !state.Admits(f.list.Fleet)
+	})
 }
