@@ -56,7 +56,7 @@ func (v *Visitor) storeFrom(height uint64) {
 	if height+firstDepth > v.member.Top() {
 		height = 0
 	}
-	v.noteThin(func(t *folder.Thin) { t.From, t.Density = height, cmp.Or(t.Density, int(v.density)) })
+	v.noteThin(func(t *folder.Thin) { t.From = height })
 }
 
 func (v *Visitor) makeWay() {
