@@ -21,6 +21,7 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 		"no introducer, and no news of the fleet": {356, 449, 50273, 51000358, 52000708, 52000984, 52001270},
 		"heads are trimmed before they are kept":  {589, 9142, 51000251, 52000513, 52001311},
 		"a full keeper lags behind its siblings":  {849, 52000070},
+		"some link is always too new to answer":   {9109},
 		"the pass dies before the attach":         {51000347, 52001096},
 	} {
 		for _, seed := range seeds {

@@ -45,12 +45,13 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 	if q.held || s.Overloaded(now) { // its own disk may have the ID, or a holder may not have been asked
 		return f
 	}
-	if !q.answered(now, q.endsAt(), patience, peers) {
+	heeded := s.heeded(q, peers)
+	if !q.answered(now, q.endsAt(), patience, heeded) {
 		// If no member is past the ID, those on the way to its holder need it too, and will pass it on.
 		f.Hindered = f.Refused || f.Claimed && !q.direct() && q.bygone()
 		return f
 	}
-	f.Hindered = slices.ContainsFunc(peers, func(p *mesh.Peer) bool {
+	f.Hindered = slices.ContainsFunc(heeded, func(p *mesh.Peer) bool {
 		r := q.reports.At(p)
 		return r.until <= now && r.heardAt < q.endsAt()
 	})

@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/need"
 )
 
@@ -93,6 +94,21 @@ func (h *History) hasten(now mono.Time) {
 			h.searcher.Shorten(now, g.id, MissingAfter+crossing-left)
 		}
 	}
+}
+
+// heeded returns the neighbours whose answers a search waits for. In a short stay, some link is always too new to have brought one.
+// So after three stays that have cut the search off, a keeper's will do: it has stayed in the search, and has heard every claim.
+func (s *Searcher) heeded(q *search, peers []*mesh.Peer) []*mesh.Peer {
+	var latest *mesh.Peer
+	for _, p := range peers {
+		if q.served > MissingAfter+crossing/2 && s.log.IsKeeper(p) && (latest == nil || q.reports.At(p).heardAt > q.reports.At(latest).heardAt) {
+			latest = p
+		}
+	}
+	if latest == nil || q.reports.At(latest).until <= q.reports.At(latest).heardAt {
+		return peers
+	}
+	return []*mesh.Peer{latest}
 }
 
 // cutOffByNow returns how many stays have cut a search off, if this one ends now.
