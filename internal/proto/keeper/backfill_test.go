@@ -113,3 +113,13 @@ func TestAVisitorAnswersAMemberThatHasNotHeardOfTheFleet(t *testing.T) {
 	}
 	t.Error("Bob has not got in")
 }
+
+func TestOldHistoryLeavesRoomInAQuotaForWhatDisplacesIt(t *testing.T) {
+	w := newWorld(t)
+	ann, cay := trimmedHole(w, fleet.Policy{RetainBytes: 200_000, ChannelBytes: 500_000})
+	cay.fillHoles()
+	for range 120 {
+		ann.keep(strings.Repeat("b", 10_000))
+		w.run(time.Second)
+	}
+}

@@ -158,10 +158,14 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 	return 0
 }
 
-// RefusesDeposit implements engine.Keeper.
-func (k *Keeper) RefusesDeposit(channel *engine.Channel) fleet.Refusal {
+// RefusesDeposit returns why a channel takes no new message, or 0.
+func (k *Keeper) RefusesDeposit(c *engine.Channel) fleet.Refusal { return k.Refuses(c, nil) }
+
+// Refuses implements engine.Keeper.
+func (k *Keeper) Refuses(channel *engine.Channel, next *wire.Bundle) fleet.Refusal {
 	c, policy := k.channels[channel.ID()], k.List().Policy
-	k.quotas.resize(&c.tenant, channel.DiskBytes()) // one commit may log a whole parked branch
+	defer k.quotas.resize(&c.tenant, channel.Charged(nil))
+	k.quotas.resize(&c.tenant, channel.Charged(next)) // one commit may log a whole parked branch
 	refusal := k.quotas.refuses(policy, c.tenant)
 	for i := 0; refusal != 0 && i < len(c.passes); i++ {
 		if k.quotas.refusesMove(policy, c.tenant, c.passes[i]) == 0 {
