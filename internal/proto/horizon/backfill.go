@@ -58,10 +58,16 @@ func (h *Horizon) siblingTop(id wire.ID) *uint64 {
 	return &h.siblings.rest
 }
 
-// SiblingHas takes a sibling's heads.
+// SiblingHas takes a sibling's heads. It also has all that they wait for here.
 func (h *Horizon) SiblingHas(heads []wire.ID) {
 	for _, id := range heads {
-		if top := h.siblingTop(id); !h.store.Has(id) {
+		if h.store.Has(id) {
+			continue
+		}
+		lacked := h.graph.Ahead(id)
+		lacked[id] = true
+		for id := range lacked {
+			top := h.siblingTop(id)
 			*top = max(*top, id.Height)
 		}
 	}

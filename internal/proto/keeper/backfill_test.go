@@ -123,3 +123,17 @@ func TestOldHistoryLeavesRoomInAQuotaForWhatDisplacesIt(t *testing.T) {
 		w.run(time.Second)
 	}
 }
+
+func TestAFullKeeperCopiesTheLowAncestorsOfASiblingsHead(t *testing.T) {
+	w := newWorld(t)
+	ann, _ := trimmedHole(w, fleet.Policy{})
+	news, author := ann.keep("news"), w.newNode().key
+	ann.phone.Node, w.keepers[2].Node = nil, nil
+	low := wire.NewSolo(ann.ID(), author, wire.Nonce{1}, nil, []byte("written long ago"))
+	line := wire.NewSolo(ann.ID(), author, wire.Nonce{2}, []wire.ID{low.ID, news}, []byte("I am back"))
+	w.keepers[0].Channel(ann.ID()).TakeFromSibling(wire.Key{}, [][]byte{low.Raw, line.Raw})
+	w.run(5 * time.Second)
+	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 })
+	w.keepers[2].start()
+	w.within(30*time.Second, "the copying", func() bool { return w.holders(1, line.ID) == 3 })
+}
