@@ -22,6 +22,7 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 		"heads are trimmed before they are kept":  {589, 9142, 51000251, 52000513, 52001311},
 		"a full keeper lags behind its siblings":  {849, 52000070},
 		"some link is always too new to answer":   {9109},
+		"keepers rest while a sleeper is linked":  {55000132},
 		"the pass dies before the attach":         {51000347, 52001096},
 	} {
 		for _, seed := range seeds {

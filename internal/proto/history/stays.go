@@ -69,8 +69,9 @@ func (h *History) Needs(list *need.List) {
 }
 
 // longestRest is the most time between two searches for a missing ID. Keepers summon a holder that is on a visit only while a search stands.
+// Nor do they otherwise hear the word of a member that links for a moment.
 func (h *History) longestRest() time.Duration {
-	if h.visits {
+	if h.visits || h.member.Keeps() {
 		return frame.MaxSearchLife / 3
 	}
 	return rarestSearch
