@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/long"
+	"kestrel.example/skein/internal/unmet"
 )
 
 var briefDrawing = Drawing{Size: 1, Brief: true, MockCiphers: true}
@@ -15,15 +16,16 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for story, seeds := range map[string][]int64{
-		"only sleepers hold what keepers trimmed": {30, 521, 858, 50375, 51000147, 51000208, 52000320, 52000520, 52001171},
-		"only sleepers hold what keepers refuse":  {9202, 9265, 50193, 52000720, 52000825},
-		"refused messages need a receipt":         {50197, 51000031, 52000062, 52000117, 52001210, 52001410},
-		"no introducer, and no news of the fleet": {356, 449, 50273, 51000358, 52000708, 52000984, 52001270},
-		"heads are trimmed before they are kept":  {589, 9142, 51000251, 52000513, 52001311},
-		"a full keeper lags behind its siblings":  {849, 52000070},
-		"some link is always too new to answer":   {9109},
-		"keepers rest while a sleeper is linked":  {55000132},
-		"the pass dies before the attach":         {51000347, 52001096},
+		"only sleepers hold what keepers trimmed":  {30, 521, 858, 50375, 51000147, 51000208, 52000320, 52000520, 52001171},
+		"only sleepers hold what keepers refuse":   {9202, 9265, 50193, 52000720, 52000825},
+		"refused messages need a receipt":          {50197, 51000031, 52000062, 52000117, 52001210, 52001410},
+		"no introducer, and no news of the fleet":  {356, 449, 50273, 51000358, 52000708, 52000984, 52001270},
+		"heads are trimmed before they are kept":   {589, 9142, 51000251, 52000513, 52001311},
+		"a full keeper lags behind its siblings":   {849, 52000070},
+		"some link is always too new to answer":    {9109},
+		"keepers rest while a sleeper is linked":   {55000132},
+		"cold wakes at high loss, with no keepers": {50084},
+		"the pass dies before the attach":          {51000347, 52001096},
 	} {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
@@ -33,5 +35,17 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	for seed, story := range map[int64]string{
+		52000582: "newcomers with cold wakes pass dozens of expired branches, one search after another",
+		55000090: "no keeper has the channel, and cold wakes that seldom overlap lose what they have parked",
+	} {
+		_, err := briefDrawing.Try(budgeted(t), seed)
+		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
 	}
 }
