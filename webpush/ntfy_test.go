@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func TestAnEndpointGivesNtfyNoOrdersAndKeepsItsQueryElsewhere(t *testing.T) {
@@ -40,4 +41,11 @@ func TestAGatewayThatDropsOtherRequestsGetsItsPushes(t *testing.T) {
 			t.Error(query, result)
 		}
 	}
+}
+
+// A keeper cannot tell a device's topic from the operator's.
+func TestNothingIsPostedToTheOperatorsOwnTopic(t *testing.T) {
+	_, post := serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"healthy":true}`) })
+	sent := post("/alerts", nil).Outcome == push.Sent
+	unmet.Bound(t, !sent, "a member's endpoint gets ciphertext posted to the topic alerts: %v, want false", sent)
 }
