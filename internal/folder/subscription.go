@@ -24,6 +24,8 @@ func (s *Subscription) Live() bool { return s != nil && s.Endpoint != "" }
 type Told struct {
 	// Earlier is what they had before the subscription that is pending. It stands if they refuse that.
 	Earlier *Subscription `json:"earlier,omitempty"`
+	// Overtaken is one that was still pending then. It is owed again after such a refusal.
+	Overtaken *Subscription `json:"overtaken,omitempty"`
 	// Marked is true once the member's subscriptions have a push.Mark, which Heir goes into.
 	Marked bool              `json:"marked,omitempty"`
 	Heir   fleet.EndpointSum `json:"heir,omitempty"`

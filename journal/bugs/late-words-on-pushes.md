@@ -6,4 +6,5 @@
 - **Fix.** The dates of a resume and of an end for the whole key are stored. That end rides on whichever word goes next. A farewell waits until the keepers have its successor. Each `Pause`, `Resume` and recovery tells them again, and changes only a row with the same endpoint. A pause is told only once it is stored.
 - **Test.** The seven in `internal/proto/keeper/latewords_test.go`, seen to fail.
 - **Then** a slow clock made that end miss (`slow_clock_sweep_ends_nothing`), so it goes by date only once its call has given up. And a farewell's successor now inherits the endpoint that it was to end (`format5_rejoin_keeps_discarded_endpoint`). `TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits` and `TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription`, seen to fail.
+- **Last,** a refused endpoint dropped a pending one that it had overtaken. That one is now owed again. `TestARefusedEndpointLeavesAPendingOneOwed`, seen to fail.
 - **Cost.** A repeated `Pause` or `Resume` takes a round trip. A reinstalled app must end the key's subscriptions in all channels before it subscribes in any.

@@ -104,6 +104,8 @@ func (g *Guest) setSubscription(target push.Target) {
 	g.config.Writer.Amend(func(s *folder.Settings) {
 		if s.Fleet.Told = s.Fleet.Marked(); !s.Fleet.Pending {
 			s.Fleet.Told.Earlier = s.Fleet.Subscription
+		} else if was := s.Fleet.Subscription; was != nil && was.Endpoint != target.Endpoint {
+			s.Fleet.Told.Overtaken = was
 		}
 		s.Fleet.Told.Heir = cmp.Or(s.Fleet.Told.Heir, owed.Heir)
 		s.Fleet.Subscription, s.Fleet.Pending = (*folder.Subscription)(&target), true
@@ -295,10 +297,14 @@ func (g *Guest) note(taken bool) {
 		}
 	case g.config.Settings.Departing:
 		stored.Subscription, told.Unended = nil, true
+	case told.Overtaken != nil:
+		stored.Subscription, told.Overtaken = told.Overtaken, nil
+		return
 	default:
 		stored.Subscription = told.Earlier
 	}
-	stored.Pending, told.Unsure, told.Earlier, told.SweptAt, told.ResumedAt = false, false, nil, 0, 0
+	stored.Pending, told.Earlier, told.Overtaken = false, nil, nil
+	told.Unsure, told.SweptAt, told.ResumedAt = false, 0, 0
 }
 
 func (g *Guest) endCalls(err error) {

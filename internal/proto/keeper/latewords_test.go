@@ -187,3 +187,14 @@ func TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedEndpointLeavesAPendingOneOwed(t *testing.T) {
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe("old"))
+	w.bob.subscribeOffline("bob", "elsewhere", "elsewhere")
+	w.bob.phone.cutOff = false
+	w.bob.phone.Wake(w.now)
+	w.run(10 * time.Second)
+	w.bob.phone.Sleep(w.now)
+	w.expect(w.ann.keep("news"))
+}
