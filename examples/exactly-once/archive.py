@@ -115,6 +115,8 @@ def apply(change: Json) -> None:
             verdict, = json.load(reply)["verdicts"]
         if verdict["void"] and not verdict["erased"]:
             owe_again(post)
+        else:  # a void pong may stand again before its successor is sent
+            db.execute("UPDATE pongs SET post = key WHERE key = ? AND post IS NULL AND ping NOT IN (SELECT id FROM headers WHERE headers.post = key)", (post,))
         if verdict["void"] or verdict["erased"]:
             db.execute("DELETE FROM messages WHERE id = ?", (message,))
         elif not db.execute("SELECT 1 FROM messages WHERE id = ?", (message,)).fetchone():

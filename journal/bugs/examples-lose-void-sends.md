@@ -6,3 +6,4 @@
 - **Fix.** A pong is a row, owed again when its post turns void or is refused. That post is the next key, so a crash still repeats nothing. The inbox uses its own copy.
 - **Tests.** `TestArchiveAnswersAgainOnceItMayWrite` and `TestInboxKeepsTheTextOfAMessageThatTurnsVoidAfterItsTrim`, seen to fail before; case `archive_pong_is_void`.
 - **Cost.** In an owned channel the archive syncs for up to 3 s before a pong. If a moderator later keeps a void pong, that ping has two.
+- **A fault of this fix,** found by a model that tested it. A void pong that came to stand before the mute ended was sent again (`archive_answers_twice_after_void_mute`, its only test). It is now no longer owed.

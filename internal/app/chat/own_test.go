@@ -204,6 +204,7 @@ func TestPastedLinesAreNoCommands(t *testing.T) {
 	ann := Found(t)
 	paste := func(text string) string { return pasteStart + text + pasteEnd }
 	keys := paste("/quit\r\n/tmp is full\r/status") + "\r/help\r" + paste("/a\r/b\r") + paste("/status\r\n") + paste("/status") + "\rend\r"
+	keys += paste("one\rtwo") + "\x15/help\r/help " + paste("me\r\r") // typed commands, after and before a paste
 	editor := newEditor(strings.NewReader(keys), io.Discard, func() (int, int) { return 0, 0 })
 	room, _ := typing(ann, true, nil)
 	room.ReadLine, room.Pasted = editor.ReadLine, editor.Pasted
@@ -212,7 +213,7 @@ func TestPastedLinesAreNoCommands(t *testing.T) {
 	for _, m := range Must(ann.Latest(10)) {
 		sent = append(sent, *postOf(m).Text)
 	}
-	if got := strings.Join(sent, "|"); got != "/quit|/tmp is full|/status|/a|/b|end" {
+	if got := strings.Join(sent, "|"); got != "/quit|/tmp is full|/status|/a|/b|end|one" {
 		t.Errorf("it sent %q", got)
 	}
 }

@@ -134,6 +134,8 @@ type keyboard struct {
 	length  int // the bytes of text entered since the line began
 	// passage is true if the line has part of a paste of several lines, and pasted if the last one had.
 	passage, pasted bool
+	// midText is false while the line may be empty, and typedSlash true if a slash was then typed.
+	midText, typedSlash bool
 }
 
 func (k *keyboard) Read(p []byte) (int, error) {
@@ -147,6 +149,9 @@ func (k *keyboard) Read(p []byte) (int, error) {
 
 func (k *keyboard) next() error {
 	r, size, err := k.in.ReadRune()
+	if r == '/' && !k.midText {
+		k.typedSlash = !k.pasting
+	}
 	switch {
 	case err != nil:
 		return err
@@ -160,8 +165,10 @@ func (k *keyboard) next() error {
 		k.sequence()
 	case !k.pasting && r != '\t' && (r < ' ' || r == '\x7f'):
 		k.length = min(k.length, skein.MaxPayload/2) // it may have erased some text, and a cut line's mark with it
+		k.midText = false
 		k.ready.WriteRune(r)
 	default:
+		k.midText = true
 		k.text(r, size)
 	}
 	return nil
@@ -172,7 +179,8 @@ func (k *keyboard) endLine(r rune) {
 		k.skip("\n")
 	}
 	k.pasting = k.pasting && !k.skip(pasteEnd)
-	k.length, k.pasted, k.passage = 0, k.passage || k.pasting, k.pasting
+	k.length, k.pasted, k.passage = 0, (k.passage || k.pasting) && !k.typedSlash, k.pasting
+	k.midText, k.typedSlash = false, false
 	k.ready.WriteRune(r)
 }
 
