@@ -57,10 +57,12 @@ func (d *Desk) holesUnder(message wire.ID) []wire.ID {
 	return highest(ids)
 }
 
-// asksForHoles reports whether to tell an older phone that its message lacks those, since it sends nothing else. It is told once of each list.
+// asksForHoles reports whether to tell an older phone that its message lacks those, since it sends nothing else. Its answer gets the receipt.
 func (d *Desk) asksForHoles(now mono.Time, w waiter) bool {
 	question := asked{w.From(), w.id, d.holesUnder(w.id), now}
-	put := func(a asked) bool { return a.visitor == question.visitor && slices.Equal(a.lacks, question.lacks) }
+	put := func(a asked) bool {
+		return a.visitor == question.visitor && a.message == w.id && now.Sub(a.at) <= answerTime+otherWay && slices.Equal(a.lacks, question.lacks)
+	}
 	if slices.ContainsFunc(d.asked, put) {
 		return false
 	}

@@ -33,4 +33,8 @@ func TestAnOlderPhoneIsAskedForTheHoles(t *testing.T) {
 	if c := deposit(nil); !c.had {
 		t.Errorf("a phone that has nothing to add gets %+v", c)
 	}
+	w.run(5*time.Second, nil)
+	if c := deposit(nil); c.had {
+		t.Error("its next wake is not asked")
+	}
 }
