@@ -43,6 +43,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
 		52000582: "newcomers with cold wakes pass dozens of expired branches, one search after another",
+		56000248: "a phone reports a message missing for 30 ms, 84 ms after a keeper has got it",
 		55000090: "no keeper has the channel, and cold wakes that seldom overlap lose what they have parked",
 	} {
 		_, err := briefDrawing.Try(budgeted(t), seed)

@@ -91,6 +91,7 @@ func TestAVisitorHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
 	for range 80 {
 		ann.blink()
 		if bob.blink(); slices.Contains(bob.Status().Missing, id) {
+			bob.visit() // it was never kept, so it holds up no Sync
 			return
 		}
 	}
