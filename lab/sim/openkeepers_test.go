@@ -8,6 +8,12 @@ import (
 
 func TestSeedsThatShowOpenBugsOfKeepers(t *testing.T) {
 	t.Parallel()
-	_, err := Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}.Try(budgeted(t), 702028)
-	unmet.Bound(t, err == nil, "only a fleet whose Grant is void has some messages, which is probably the judge's fault: %.200v", err)
+	for seed, story := range map[int64]string{
+		701337: "a message is reported missing while stuck keepers withhold it, and its author's copy is damaged",
+		701606: "a phone that trims is shown a first try after its retry, with no mark",
+		702028: "only a fleet whose Grant is void has some messages, which is probably the judge's fault",
+	} {
+		_, err := Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}.Try(budgeted(t), seed)
+		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
+	}
 }
