@@ -57,7 +57,7 @@ func (g *Group) Knocker(packet []byte) link.MemberID {
 			}
 		}
 	case link.Kind(packet[0]) == link.KindHello && link.TagOf(packet) == g.keys.Tag:
-		if opened, ok := g.keys.ReadHello(g.node.entropy, slices.Clone(packet)); ok && opened.Greeting.Instance != g.node.instance {
+		if opened, ok := g.keys.ReadHello(g.node.entropy, slices.Clone(packet)); ok && opened.Instance != g.node.instance {
 			return g.idOf(&opened.Greeting)
 		}
 	}
