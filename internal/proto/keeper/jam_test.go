@@ -25,3 +25,19 @@ func TestAKeeperCatchesUpThoughItsLinksBringNoBundles(t *testing.T) {
 	isolated = false
 	w.within(5*time.Second, "the third copy", func() bool { return last.Channel(ann.ID()).Had(id) })
 }
+
+func TestDepositsWaitForNoPackingWhileNoPhoneIsLinked(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	w.run(30 * time.Second)
+	ann.phone.Sleep(w.now)
+	w.run(time.Minute)
+	ann.phone.Wake(w.now)
+	ann.keep("the first")
+	for i := range 200 {
+		id := ann.send("more")
+		if w.run(30 * time.Millisecond); !ann.Kept(id) {
+			t.Fatalf("message %d is not kept after 30 ms, with %d links", i, len(ann.Status().Neighbours))
+		}
+	}
+}
