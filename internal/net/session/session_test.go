@@ -291,6 +291,19 @@ func TestASilentServerIsGreetedRarelyUntilACallIsUrgent(t *testing.T) {
 	}
 }
 
+func TestAnUrgentCallEndsSoonAfterItsServerHasRoom(t *testing.T) {
+	for seed := range uint64(20) {
+		l, answered := newLine(seed, linktest.Unsigned{}), false
+		l.loss = 1
+		l.ends[phone].Call(l.now, &Call{To: Server{wire.KeyOf(keyOf(server)), addrs[server]}, Urgent: true, Done: func(mono.Time, []byte) { answered = true }})
+		l.run(7*time.Second, nil)
+		l.loss = 0
+		if l.run(time.Second, nil); !answered {
+			t.Errorf("seed %d: it still waits a second later", seed)
+		}
+	}
+}
+
 func TestAWelcomeThatTakesSecondsStillCounts(t *testing.T) {
 	l := newLine(1, linktest.Unsigned{})
 	l.extra = 2 * time.Second
