@@ -1,0 +1,16 @@
+# Wakes failed beside a keeper with idle cores
+
+- **Found by** a model acting as tester, at bd7c819: `wakes_collapse_beside_sends`.
+- **How it showed** (real). With 5,000 wakes and 2,000 sends a second for 5 s, some wakes got no answer in 10 s. The keeper used half of its four cores.
+- **Causes.** Each worker waited for the node's mutex after each handshake, so most stood idle. The keeper then turned hellos away. Their pauses doubled, and so outlasted both the load and the app's patience.
+- **Fixes.** Each row adds to those above it, and is one real run on a busy machine.
+
+  | Change | Failed, of 25,000 | p99 |
+  | --- | --- | --- |
+  | [No needless packing](packing-slows-unlinked-deposits.md) | 284 | 10 s |
+  | An urgent call's hellos stay under 0.7 s apart for about 10 s | 0 | 8.4 s |
+  | One worker hands all finished jobs to the engine, while the others go on | 0 | 0.7 s |
+
+- **Wrong guesses.** It is no regression: 6b24e0a failed 976 and 3,249 in two runs. Its earlier figures were for eight cores. Nor was it the load's own polling: with that made rare, 141 failed.
+- **Tests.** `TestAnUrgentCallEndsSoonAfterItsServerHasRoom` and `TestJobsRunWhileTheNodeIsBusy` fail without the fixes.
+- **Cost.** A wake sends a dead keeper about 15 more hellos in its first 10 s. A storm of tens of thousands of phones was not run again.
