@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -16,6 +17,10 @@ const (
 	maxUnpacked = 4096
 	// One whose deps have not come within depsWait is parked, so that its author is asked for them.
 	depsWait = 2 * time.Second
+	// manyDeposits a second make a channel busy, though its stream has stalled. So does a round trip of jammedTrip in a large one.
+	manyDeposits, jammedTrip = 25, time.Second
+	// With nobody to spread to, packing only makes the authors wait, as long as the log has no more than fewHeads.
+	fewHeads = 24
 )
 
 // Publisher is what a Packer needs of its channel.
@@ -33,6 +38,7 @@ type Packer struct {
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit
 	packAt   mono.Time
+	deposits flow.Meter
 }
 
 type deposit struct {
@@ -46,6 +52,21 @@ type Turn struct {
 	// Trip is the channel's round trip. Syncing is true while the keeper's last bundle is on its way to the disk.
 	Trip    time.Duration
 	Syncing bool
+}
+
+// Load is what decides whether deposits are packed at all.
+type Load struct {
+	// Linked is true if the keeper has a link to a phone.
+	Busy, Large, Linked bool
+	Heads               int
+	Trip                time.Duration
+}
+
+// Wanted counts a deposit, and reports whether it should be packed.
+func (p *Packer) Wanted(now mono.Time, l Load) bool {
+	p.deposits.Add(now, time.Second, 1)
+	busy := l.Busy || p.deposits.Rate(now, time.Second) >= manyDeposits || l.Large && l.Trip > jammedTrip
+	return busy && (l.Large || l.Linked || l.Heads > fewHeads)
 }
 
 // Add takes a visitor's messages.
