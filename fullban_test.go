@@ -1,7 +1,7 @@
 package skein_test
 
 import (
-	"sync/atomic"
+	"sync"
 	"testing"
 
 	"kestrel.example/skein"
@@ -14,7 +14,15 @@ import (
 // smallVolume is a disk that holds size bytes, unless that is zero.
 type smallVolume struct {
 	*memdisk.Disk
-	size atomic.Int64
+	mu   sync.Mutex
+	size int64
+}
+
+// fill takes all free room, and more than a file that is being replaced gives back.
+func (v *smallVolume) fill() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.size = v.Usage() - 8000
 }
 
 type smallVolumeFile struct {
@@ -32,11 +40,26 @@ func (v *smallVolume) Create(name string) (disk.File, error) {
 	return smallVolumeFile{file, v}, err
 }
 
-func (f smallVolumeFile) Append(head, shared []byte) error {
-	if size := f.on.size.Load(); size > 0 && f.on.Usage()+int64(len(head)+len(shared)) > size {
+// grow runs a write that takes so many more bytes, if they are free.
+func (v *smallVolume) grow(bytes int64, write func() error) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if bytes > 0 && v.size > 0 && v.Usage()+bytes > v.size {
 		return disk.ErrFull
 	}
-	return f.File.Append(head, shared)
+	return write()
+}
+
+func (f smallVolumeFile) Append(head, shared []byte) error {
+	return f.on.grow(int64(len(head)+len(shared)), func() error { return f.File.Append(head, shared) })
+}
+
+func (f smallVolumeFile) WriteAt(data []byte, offset int64) (n int, err error) {
+	err = f.on.grow(offset+int64(len(data))-f.Size(), func() (err error) {
+		n, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return n, err
 }
 
 func TestABanHidesTheSpamThatHasFilledAReadersDisk(t *testing.T) {
@@ -51,7 +74,7 @@ func TestABanHidesTheSpamThatHasFilledAReadersDisk(t *testing.T) {
 	mod.Hear(5)
 	Eventually(t, "the spam", func() bool { return reader.State(spam.ID) == skein.Confirmed })
 	Check(reader.Sync(ctx))
-	volume.size.Store(volume.Usage() - 8000) // more than a file that is being replaced gives back
+	volume.fill()
 	Check(mod.Admin().SetRole(ctx, spammer.Node.Key(), skein.None, skein.Drop(spam.Post)))
 	Eventually(t, "the ban", func() bool { return reader.State(spam.ID) == skein.Void })
 }
