@@ -3,6 +3,7 @@ package visit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -14,6 +15,9 @@ import (
 
 // landmarksAt is how many of its bundles of one height a visitor names to show what it has.
 const landmarksAt = 2
+
+// dealWait is how long a look waits for loans, which mostly serve others.
+const dealWait = time.Second
 
 // dealing is the state of that with one keeper, since its last answer to a look.
 type dealing struct {
@@ -27,6 +31,8 @@ type dealing struct {
 	wanted, offered, next, given []wire.ID
 	// lends and borrows are the sizes of the next pages, or 0 for the smallest.
 	lends, borrows int
+	// long is true if the last call has lent a long bundle.
+	long bool
 }
 
 type borrowing struct{ dealings [fleet.Seats]dealing }
@@ -48,8 +54,8 @@ func (v *Visitor) heardOfLoans(seat int, notice bool) {
 // deals reports whether a look should wait for a loan call.
 func (v *Visitor) deals(now mono.Time) bool {
 	for seat, d := range v.dealings {
-		if (d.call != nil || d.due) && !v.failing(seat) && now.Sub(cmp.Or(d.since, now)) < patience {
-			v.tickBy(now.Add(checkEvery))
+		if until := cmp.Or(d.since, now).Add(dealWait); (d.call != nil || d.due) && !v.failing(seat) && now < until {
+			v.tickBy(until)
 			return true
 		}
 	}
@@ -87,6 +93,12 @@ func (v *Visitor) askLoans(now mono.Time, seat int, s loanSlip) {
 		s.has, s.floor = highest(v.member.Heads(), v.landmarks(), settled), v.member.FetchFrom()
 	}
 	lent := v.loanFor(d)
+	d.long = slices.ContainsFunc(lent.bundles, func(b *wire.Bundle) bool { return len(b.Raw) > longBundle })
+	for i, other := range v.dealings {
+		if d.long && other.long && other.call != nil && !v.failing(i) { // on a shared line, neither might arrive
+			return
+		}
+	}
 	d.slip, d.due, d.since, d.given = s, false, cmp.Or(d.since, now), d.wanted
 	d.call = v.ask(now, seat, kindLoan, appendBundles(s.append(nil), lent.bundles), func(_ mono.Time, st standing, rest *wire.Reader) {
 		wanted, offered, raws, next := rest.IDs(nil, maxLoanIDs), rest.IDs(nil, maxLoanIDs), readBundles(rest), rest.IDs(nil, 1)

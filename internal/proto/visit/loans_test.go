@@ -80,3 +80,14 @@ func TestAKeeperBoundsTheLoansOfAllItsDesks(t *testing.T) {
 		t.Errorf("the last %d desks hold a megabyte each", len(desks)-first)
 	}
 }
+
+func TestASlowLoanHoldsALookUpOnlyBriefly(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.phone(), w.phone()
+	give(ann.chain(3, 60_000), ann)
+	for _, k := range w.keepers {
+		k.heads, k.downlink = ann.heads, 16_000 // they have expired
+	}
+	bob.wakeCold(time.Second)
+	w.within(12, "the look", ann.look())
+}
