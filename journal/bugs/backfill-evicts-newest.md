@@ -4,6 +4,6 @@
 - **How it showed** (real). Under `--retain-bytes`, a sleeper's `Sync` succeeded without the channel's newest message.
 - **Cause.** History that fills a hole enters the log last, and the log is trimmed from its start.
 - **Fix.** A keeper stores how many bytes came late, and adds them to its limit until all before them has gone. Declining such history would leave visitors without it. Filling only up to the limit would keep the oldest part, and lose the newest message at the next send.
-- **That bred a bug,** which a tester found (`cases/bugs/backfill_fills_quota_for_good.py`). The history filled a quota, which then refused the messages that would displace it. New messages now get room beyond it: up to twice the byte limit, and a quarter of that history.
+- **That bred a bug,** which a tester found (`cases/bugs/backfill_fills_quota_for_good.py`). The history filled a quota, which then refused the messages that would displace it. It now never counts against its own channel's new messages (`cases/bugs/later_quota_meets_backfill.py`). The account's other channels are let off twice the byte limit, and a quarter of that history.
 - **Test.** Seen to fail before: `TestOldHistoryDoesNotPushOutNewerMessages` and `TestOldHistoryLeavesRoomInAQuotaForWhatDisplacesIt`.
 - **Cost,** by the code. A channel exceeds the limit by that history until new messages have displaced it. Only a quota bounds it.

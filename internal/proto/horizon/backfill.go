@@ -39,11 +39,14 @@ func (h *Horizon) ByteLimit() int64 {
 	return h.settings.RetainBytes + h.backfill()
 }
 
-// Uncharged returns how much of the log does not count against a quota when that bundle, or with nil any new one, is to be
-// logged. Only new messages displace backfill, so it must never leave them without room.
+// Uncharged returns how much of the log does not count against a quota when that bundle is to be logged, or with nil
+// one of another channel. Only new messages displace backfill, so it must never leave them without room.
 func (h *Horizon) Uncharged(next *wire.Bundle) int64 {
 	if h.settings.RetainBytes <= 0 || next != nil && h.backfills(next.ID) {
 		return 0
+	}
+	if next != nil {
+		return h.backfill()
 	}
 	return min(h.backfill(), 2*h.settings.RetainBytes+h.backfill()/4)
 }

@@ -138,3 +138,11 @@ func TestAFullKeeperCopiesTheLowAncestorsOfASiblingsHead(t *testing.T) {
 	w.keepers[2].start()
 	w.within(30*time.Second, "the copying", func() bool { return w.holders(1, line.ID) == 3 })
 }
+
+func TestALaterQuotaRefusesNothingForTheSakeOfOldHistory(t *testing.T) {
+	w := newWorld(t)
+	ann, cay := trimmedHole(w, fleet.Policy{RetainBytes: 100_000})
+	cay.fillHoles()
+	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 300_000 })
+	ann.keep("news")
+}

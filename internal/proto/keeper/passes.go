@@ -159,7 +159,12 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 }
 
 // RefusesDeposit returns why a channel takes no new message, or 0.
-func (k *Keeper) RefusesDeposit(c *engine.Channel) fleet.Refusal { return k.Refuses(c, nil) }
+func (k *Keeper) RefusesDeposit(c *engine.Channel) fleet.Refusal {
+	return k.Refuses(c, &newest)
+}
+
+// newest stands for any new message.
+var newest = wire.Bundle{ID: wire.ID{Height: wire.MaxHeight}}
 
 // Refuses implements engine.Keeper.
 func (k *Keeper) Refuses(channel *engine.Channel, next *wire.Bundle) fleet.Refusal {
