@@ -144,7 +144,7 @@ func (v *Visitor) askReceipt(now mono.Time, d *deposit, seat int) {
 		p = page{}
 	}
 	if v.uploads.small > 0 && !share.parts.whole {
-		if long := share.parts.firstLong(&p); long != nil {
+		if long := share.parts.firstLong(&p, share.lacks); long != nil {
 			v.handPart(now, d, seat, long)
 			return
 		}

@@ -91,13 +91,14 @@ type handing struct {
 	id wire.ID
 	// had is how many of its bytes the keeper has.
 	had int
-	// done holds those that it has all of, and whole is true if it takes no parts.
+	// done holds the bundles that it has been sent all of, and whole is true if it takes no parts.
 	done  []wire.ID
 	whole bool
 }
 
 // firstLong cuts a page off before a bundle that must go in parts. It returns that bundle if its turn has come.
-func (h *handing) firstLong(p *page) (long *wire.Bundle) {
+func (h *handing) firstLong(p *page, lacks []wire.ID) (long *wire.Bundle) {
+	h.done = slices.DeleteFunc(h.done, func(id wire.ID) bool { return among(lacks, id) })
 	short := page{limit: p.limit}
 	for _, b := range p.bundles {
 		if slices.Contains(h.done, b.ID) {
@@ -109,10 +110,13 @@ func (h *handing) firstLong(p *page) (long *wire.Bundle) {
 		}
 		short.add(b)
 	}
-	if *p = short; len(short.bundles) > 0 {
-		return nil
+	if *p = short; long == nil || len(short.bundles) == 0 {
+		return long
 	}
-	return long
+	for _, b := range short.bundles {
+		h.done = append(h.done, b.ID)
+	}
+	return nil
 }
 
 // handPart sends a keeper the next part. The first is empty, and asks how much earlier wakes have brought.
@@ -126,7 +130,7 @@ func (v *Visitor) handPart(now mono.Time, d *deposit, seat int, b *wire.Bundle) 
 	voter.call = v.ask(now, seat, kindPart, next.append(nil), func(then mono.Time, s standing, rest *wire.Reader) {
 		h.id, h.had, share.long = b.ID, rest.Count(len(b.Raw)), false
 		if h.whole = s.refusal != 0 || rest.Err() != nil; h.had == len(b.Raw) {
-			h.done = append(h.done, b.ID)
+			h.id, h.done, share.lacks = wire.ID{}, append(h.done, b.ID), nil
 		}
 		v.noteReceipt(len(next.bytes) > 0 && then.Sub(now) < slowPage/2)
 		voter.call, voter.againAt = nil, then

@@ -25,6 +25,7 @@ func TestALongMessageIsDepositedOverSeveralColdWakes(t *testing.T) {
 		k.downlink = 16_000
 	}
 	ann := w.phone()
+	ann.write(1, 100)
 	ann.write(1, 60_000)
 	ann.write(1, 100)
 	for range 12 {
