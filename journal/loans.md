@@ -37,6 +37,7 @@ We first dropped the oldest loans when memory was full. Those are the top of the
 
 ## What is left
 
+- A branch of over about 18,000 bundles overruns a desk even with its cites alone, and takes links. A tester found that its holder uploaded without end, so the desk now stops asking.
 - A loan gives no receipt. Under a full quota, a confirmation takes one moment in which the author and a holder are linked.
 - A recovery that does not know its last message compares with each known member over a link. Keepers summon them, but the two must be awake together once.
   Keepers could vouch for a member that has visited since, if visits carried its ID and its roll. That is not built.

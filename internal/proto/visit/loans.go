@@ -66,6 +66,8 @@ type loans struct {
 	order  []wire.ID
 	bytes  int
 	lentAt mono.Time
+	// overrun is true once there has been no room even for their cites. Nothing more is wanted then, until they expire.
+	overrun bool
 
 	// Both lists have the oldest first.
 	wishes  []standingWish
@@ -142,6 +144,9 @@ func (d *Desk) logs(id wire.ID) bool { return d.shelf.Had(id) && d.shelf.Bundle(
 
 // wanted gives each wish its share of one list.
 func (l *loans) wanted() (ids []wire.ID) {
+	if l.overrun {
+		return nil
+	}
 	for _, w := range l.wishes {
 		ids = append(ids, w.unmet[max(0, len(w.unmet)-maxLoanIDs/len(l.wishes)):]...)
 	}
@@ -265,9 +270,10 @@ func (l *loans) shrink(bytes int) {
 	for ; l.bytes > bytes; l.order = l.order[1:] {
 		l.bytes -= l.lent[l.order[0]].size()
 		delete(l.lent, l.order[0])
+		l.overrun = true
 	}
 	if l.bytes == 0 {
-		l.lent, l.order = nil, nil
+		l.lent, l.order, l.overrun = nil, nil, false
 	}
 }
 

@@ -91,3 +91,16 @@ func TestASlowLoanHoldsALookUpOnlyBriefly(t *testing.T) {
 	bob.wakeCold(time.Second)
 	w.within(12, "the look", ann.look())
 }
+
+func TestLendingEndsOnceABranchIsTooLongToFollow(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := refusedAuthor(w, fleet.Full, 20_000, 1)
+	for range 6 {
+		ann.wakeCold(3 * time.Second)
+		bob.wakeCold(time.Second)
+	}
+	before := ann.bytes
+	if ann.wakeCold(3 * time.Second); ann.bytes-before > 1<<20 {
+		t.Errorf("a further wake uploads %d bytes", ann.bytes-before)
+	}
+}
