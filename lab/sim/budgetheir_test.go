@@ -13,8 +13,10 @@ func TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway(t *testing.T) {
 	bob.do(func() { bob.node.SetBudget(bob.clock, 1<<30, func(error) {}) })
 	ann.do(func() { ann.node.SetBudget(ann.clock, 1<<30, func(error) {}) })
 	other := bob.invite
-	other.Secret[9]++
-	bob.do(func() { bob.node.Join(bob.clock, other, func(*engine.Channel, error) {}) }) // so his share is the smaller
+	for _, p := range []*person{ann, bob} { // hers may stay empty while his fills
+		other.Secret[9]++
+		p.do(func() { p.node.Join(p.clock, other, func(*engine.Channel, error) {}) })
+	}
 	s.wait(time.Second)
 	s.leaveInTurn(ann)
 	s.expect(!ann.gone(), "Ann waits")

@@ -43,8 +43,8 @@ type Log interface {
 	// KeepsFrom returns the height from which the log holds all that its bundles depend on. It returns false while the
 	// member cannot vouch for its log.
 	KeepsFrom() (uint64, bool)
-	// Limits returns the member's retention limits.
-	Limits() frame.Limits
+	// Limits returns the member's retention limits, with the least and the most of its node's budget that the channel may get.
+	Limits() (least, most frame.Limits)
 	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.
 	Interest(id wire.ID, head bool) Interest
 	Fetch(from *mesh.Peer, id wire.ID)
@@ -310,7 +310,8 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	if rest, ok := k.nextPart(h); !ok || len(rest) > 0 || h.edition != k.edition {
 		return
 	}
-	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(k.member.Limits()) || k.hidesLog(from)
+	_, own := k.member.Limits()
+	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(own) || k.hidesLog(from)
 	if id := idOf(from); !h.declines {
 		k.inherited = k.edition
 	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {
@@ -356,7 +357,8 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 		return
 	}
 	from, sound := k.member.KeepsFrom()
-	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true, Limits: k.member.Limits()}
+	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true}
+	answer.Limits, _ = k.member.Limits()
 	for _, id := range n.owed.IDs {
 		interest := k.member.Interest(id, n.owed.Heads)
 		sound, answer.All = sound && interest != Wanted, answer.All && interest == Held
