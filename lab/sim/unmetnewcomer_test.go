@@ -29,3 +29,28 @@ func TestTheLastLeaverKeepsItsCopyForANewcomerThatOnlyTheIntroducerNames(t *test
 		s.within(time.Minute, "both have deleted their copies", func() bool { return ann.gone() && bob.gone() })
 	}
 }
+
+func TestALeaverThatHasSleptAsksTheIntroducerBeforeItDeletesTheLastCopy(t *testing.T) {
+	t.Parallel()
+	for _, joins := range []bool{false, true} {
+		s := newStory(t, setting{})
+		ann, bob := s.pair()
+		id := ann.say("last words")
+		s.allArrive(time.Minute)
+		bob.quit()
+		s.wait(time.Minute)
+		ann.sleep()
+		s.wait(time.Minute)
+		cat := s.newcomer()
+		if joins {
+			cat.restart()
+		}
+		s.wait(time.Minute)
+		ann.depart()
+		s.wait(time.Minute)
+		if ann.wake(); joins {
+			cat.hears(time.Minute, id)
+		}
+		s.within(10*time.Second, "she has deleted her copy", ann.gone)
+	}
+}

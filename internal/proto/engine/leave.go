@@ -45,11 +45,11 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 }
 
 // AfterDeparture has done called once the channel's files are deleted, or with the reason why they are not. It reports whether
-// that may be soon: the member waits only for a neighbour to answer. Done must not call the node.
+// that may be soon: the member waits only for a neighbour or an introducer to answer. Done must not call the node.
 func (c *Channel) AfterDeparture(done func(error)) (soon bool) {
 	messages, _ := c.outbox.Size()
 	c.handedOn = done
-	return messages == 0 && len(c.peers()) > 0
+	return messages == 0 && (len(c.peers()) > 0 || c.group.Asking() && c.meshed() && len(c.roll.Staying()) == 0)
 }
 
 // Owes reports whether the member has something that must reach a member that is staying, or the keepers, before it is deleted.

@@ -52,3 +52,6 @@ func TestLeaverQueuesNoMoreRollsThanItsUplinkTakes(t *testing.T) {
 		}
 	}
 }
+
+func (leaver) AskIntroducers()         {}
+func (leaver) AwaitsIntroducers() bool { return false }

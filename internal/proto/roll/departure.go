@@ -100,7 +100,9 @@ func (k *Keeper) leaving() bool { return k.Self.Tenure == frame.Left }
 func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 	// A long roll takes longer to hand on, and to dial all of it meanwhile would fill a phone's line.
 	k.seekAt, k.seekGap = now.Add(firstSeek*time.Duration(1+len(k.Members)/(2*frame.MaxAbsent))), firstSeek
-	k.forgetHeirs()
+	if k.forgetHeirs(); leaving {
+		k.member.AskIntroducers()
+	}
 	if leaving == k.leaving() {
 		k.Changed(now)
 		return
@@ -163,7 +165,9 @@ func (k *Keeper) Released() bool {
 	// The roll may be all that joins the others, and they must hear that this member has left.
 	case !k.member.Mending() && k.holdsNothing() && (k.entrusted == k.edition || len(k.Staying()) == 0):
 		return true
-	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }) || len(k.unmet()) > 0:
+	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }):
+		return false
+	case k.member.AwaitsIntroducers() || len(k.unmet()) > 0:
 		return false
 	}
 	// Confirmed history with nobody on the roll means that the roll was lost, or is a crowd.
