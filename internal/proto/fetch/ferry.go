@@ -18,11 +18,11 @@ import (
 const (
 	// maxParcels bounds the bundles that are on their way, or are kept in case an answer is lost.
 	maxParcels = 32
-	// maxTrails bounds the cites of ferried bundles that are remembered, each for trailLife.
-	maxTrails, trailLife = 1024, time.Minute
+	// trailLife is how long a parcel is kept, and the way that it came is remembered.
+	trailLife = time.Minute
 )
 
-// trail says which neighbour is nearer to the holder of an ID.
+// trail says which neighbour is nearer to the holder of an ID. That one holds its ancestors too.
 type trail struct {
 	id    wire.ID
 	via   *mesh.Peer
@@ -40,7 +40,8 @@ type parcel struct {
 
 type ferry struct {
 	parcels []*parcel // oldest first
-	trails  []trail   // likewise
+	// trails holds, for each neighbour, the highest ID that was lately fetched for it.
+	trails mesh.Table[trail]
 }
 
 func (f *ferry) parcelOf(id wire.ID) *parcel {
@@ -51,26 +52,26 @@ func (f *ferry) parcelOf(id wire.ID) *parcel {
 }
 
 func (f *ferry) forget(gone *mesh.Peer) {
-	f.trails = slices.DeleteFunc(f.trails, func(t trail) bool { return t.via == gone })
+	f.trails.Reset(gone)
+	for i, t := range f.trails.Rows() {
+		if t.via == gone {
+			f.trails.Rows()[i] = trail{}
+		}
+	}
 	f.parcels = slices.DeleteFunc(f.parcels, func(p *parcel) bool { return p.via == gone || p.asker == gone })
 }
 
 func (f *ferry) expire(now mono.Time) {
-	for len(f.trails) > 0 && f.trails[0].until < now {
-		f.trails = f.trails[1:]
-	}
 	f.parcels = slices.DeleteFunc(f.parcels, func(p *parcel) bool { return p.until < now })
 }
 
 // towards returns the neighbour through which id can be had, or nil.
-func (s *Server) towards(now mono.Time, id wire.ID) *mesh.Peer {
+func (s *Server) towards(now mono.Time, asker *mesh.Peer, id wire.ID) *mesh.Peer {
 	if via := s.Towards(now, id); via != nil {
 		return via
 	}
-	for _, t := range slices.Backward(s.trails) {
-		if t.id == id {
-			return t.via
-		}
+	if t := s.trails.InSlot(asker.Slot); t != nil && now < t.until && id.Height < t.id.Height {
+		return t.via
 	}
 	return nil
 }
@@ -86,7 +87,7 @@ func (s *Server) ferries(now mono.Time, from *mesh.Peer, want frame.Want) bool {
 		s.answer(now, from, want, p.bundle, pace.History)
 		return true
 	}
-	via := s.towards(now, want.ID)
+	via := s.towards(now, from, want.ID)
 	if via == nil || via == from {
 		return false
 	}
@@ -130,9 +131,11 @@ func (s *Server) Answer(now mono.Time, from *mesh.Peer, got frame.Piece) {
 	if p.assembly = nil; err != nil || b.ID != p.id || !s.Fetcher.Codec.Verify(b) {
 		return
 	}
-	for _, id := range b.Parents {
-		s.trails = append(s.trails[max(0, len(s.trails)+1-maxTrails):], trail{id, from, now.Add(trailLife)})
+	t := s.trails.At(p.asker)
+	if t.until <= now || t.via != from || t.id.Height < b.ID.Height {
+		t.id, t.via = b.ID, from
 	}
+	t.until = now.Add(trailLife)
 	p.bundle = b
 	s.answer(now, p.asker, p.want, b, pace.History)
 }
