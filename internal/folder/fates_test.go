@@ -26,7 +26,7 @@ var fates = map[string]string{
 	// These bind the folder for good. An event may only set one that is unset.
 	"CreateSum": "", "Dropped": "", "Expired": "", "FirstMark": "", "Follows": "", "GoneUnder": "",
 	"Holders": "", "StampSalt": "", "TagsOnly": "",
-	"Forks": "", "Unopened": "",
+	"Forks": "", "Grants": "", "Unopened": "",
 	// These say which device it is.
 	"Branch": "D", "Device": "D", "EarlierScopes": "D", "KeyOnlyBefore": "D", "Line": "D", "Unstamped": "D",
 	"UnsureUntil": "D",
@@ -34,7 +34,7 @@ var fates = map[string]string{
 	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Packed": "L",
 	"Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
 	"JoinedAt": "L", "JoinedUptime": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
-	"Grants": "L", "Ousted": "L", "Pushed": "L", "Reading": "L", "Returns": "L",
+	"Ousted": "L", "Pushed": "L", "Reading": "L", "Returns": "L",
 	"Backfill": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
 	// These are one device's pushes.
 	"Fleet.Pending": "LD", "Fleet.Subscription": "LD", "Fleet.Told": "LD",
