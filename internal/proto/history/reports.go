@@ -15,6 +15,9 @@ import (
 // Receive takes a neighbour's state of a search, and answers with this member's.
 func (s *Searcher) Receive(now mono.Time, from *mesh.Peer, said frame.Search, links int) {
 	q := s.byID[said.ID]
+	if s.noteFreeze(now); now < s.staleUntil && said.Life > 0 && said.Claim != nil {
+		said.Life = max(time.Millisecond, said.Life-s.frozenFor)
+	}
 	switch {
 	case q != nil:
 	case said.Life == 0:
@@ -45,6 +48,14 @@ func (s *Searcher) Receive(now mono.Time, from *mesh.Peer, said frame.Search, li
 	s.Wake(now)
 }
 
+// noteFreeze notices that the rounds have stopped for a while. The next frames may have waited that long, and a claim that a
+// renewal has voided meanwhile must not pass for a new one.
+func (s *Searcher) noteFreeze(now mono.Time) {
+	if s.due < now.Add(-nearby) {
+		s.staleUntil, s.frozenFor = now.Add(nearby/2), now.Sub(s.due)
+	}
+}
+
 // takeClaim keeps the nearest claim. Current is false if the neighbour has yet to hear of the last renewal.
 func (q *search) takeClaim(from *mesh.Peer, claim *frame.Claim, current bool) {
 	switch {
@@ -54,7 +65,12 @@ func (q *search) takeClaim(from *mesh.Peer, claim *frame.Claim, current bool) {
 	case q.via == nil && claim.Hops == 0 || q.lead == nil || claim.Hops+1 < q.lead.Hops:
 		way := append([]link.Contact{from.Contact()}, claim.Way[max(0, len(claim.Way)-1):]...)
 		q.lead, q.via = &frame.Claim{Hops: min(claim.Hops+1, frame.MaxClaimHops), Way: way}, from
-		q.next = claim.Way
+		q.next, q.leadUntil = claim.Way, 0
+	}
+	if q.via == from && claim.Hops == 0 {
+		q.leadUntil = q.until
+	} else if q.via == from {
+		q.leadUntil = max(q.leadUntil, q.reports.At(from).until)
 	}
 }
 
@@ -81,6 +97,8 @@ func (s *Searcher) tell(now mono.Time, to *mesh.Peer, q *search, reply bool) {
 	f := frame.Search{ID: q.id, Reply: reply, Stance: s.shownTo(to, q), Flags: q.flags, Life: max(0, q.until.Sub(now)), Claim: q.lead}
 	if q.held {
 		f.Claim = &frame.Claim{}
+	} else if q.lead != nil {
+		f.Life = max(0, q.leadUntil.Sub(now))
 	}
 	if s.byID[q.id] == q && f.Life < nearby { // with no life, the flag would be this member's own refusal
 		f.Flags &^= frame.SearchCrowded
