@@ -146,6 +146,7 @@ func (g *Group) Spare(now mono.Time, addrs []netip.AddrPort) {
 func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
 	r := &g.rendezvous
 	v.named, r.askingUntil = append(append(v.named[:0], answer.Seniors...), answer.Others...), 0
+	r.listed = true
 	if other := func(c link.Contact) bool { return !slices.Contains(r.spared, c.Addr) }; !slices.ContainsFunc(answer.Seniors, other) && !slices.ContainsFunc(answer.Others, other) {
 		answer = &introducer.Answer{Rank: answer.Rank}
 	}
@@ -243,10 +244,12 @@ func relayedPause(took time.Duration) time.Duration {
 	return min(took/3, openingLife/2)
 }
 
-// AskWhoIsRegistered has the group get a fresh roster, as soon as it is awake.
+// AskWhoIsRegistered has the group get a roster as soon as it is awake, unless it has had one since it woke.
 func (g *Group) AskWhoIsRegistered(now mono.Time) {
-	g.rendezvous.askingUntil, g.rendezvous.askAt = mono.Never, now
-	g.wake(now)
+	if r := &g.rendezvous; !r.listed {
+		r.askingUntil, r.askAt = mono.Never, now
+		g.wake(now)
+	}
 }
 
 // Asking reports whether that roster may yet come.

@@ -6,9 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/holdings"
@@ -129,7 +127,7 @@ func (c *Channel) leave(done func(error)) *commits.Task {
 // former returns what the folder keeps when it leaves.
 func (c *Channel) former() (former folder.Former, err error) {
 	former = c.held.Former(holdings.Departure{Self: c.node.Key(), Matched: c.syncer.Matched(), LastCopy: c.leavesLastCopy()})
-	former.Holders, former.Farewell = c.holdersOf(former.Awaited), c.guest.Part()
+	former.Holders, former.Farewell = c.roll.HoldersOf(former.Awaited, c.history.FloorOf, c.recovery.UnknownHolders()), c.guest.Part()
 	former.Keys, err = c.store.KeepKeys()
 	return former, err
 }
@@ -140,21 +138,6 @@ func (c *Channel) askFloors() {
 	if slices.ContainsFunc(c.store.Heads(), c.held.Trimmed) {
 		c.syncer.Request(c.now())
 	}
-}
-
-// holdersOf returns the members that may keep some of the heads, which ascend. Only a neighbour's floor rules it out.
-func (c *Channel) holdersOf(heads []wire.ID) []link.MemberID {
-	if len(heads) == 0 {
-		return nil
-	}
-	holders := c.roll.Holders()
-	for _, p := range c.peers() {
-		if c.history.FloorOf(p) > heads[len(heads)-1].Height {
-			holders = slices.DeleteFunc(holders, func(id link.MemberID) bool { return id == p.Contact().ID })
-		}
-	}
-	holders = append(holders, c.recovery.UnknownHolders()...)
-	return holders[:min(len(holders), frame.MaxNames)]
 }
 
 // leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.

@@ -140,6 +140,22 @@ func (k *Keeper) noteLingering(member link.MemberID, sending bool) {
 // until one that stays has their last messages.
 func (k *Keeper) Holders() []link.MemberID { return append(k.Staying(), k.lingering...) }
 
+// HoldersOf returns the members that may keep some of the heads, which ascend. Only a neighbour's floor rules it out.
+// It adds the unknown ones.
+func (k *Keeper) HoldersOf(heads []wire.ID, floorOf func(*mesh.Peer) uint64, unknown []link.MemberID) []link.MemberID {
+	if len(heads) == 0 {
+		return nil
+	}
+	holders := k.Holders()
+	for _, p := range k.member.Peers() {
+		if floorOf(p) > heads[len(heads)-1].Height {
+			holders = slices.DeleteFunc(holders, func(id link.MemberID) bool { return id == p.Contact().ID })
+		}
+	}
+	holders = append(holders, unknown...)
+	return holders[:min(len(holders), frame.MaxNames)]
+}
+
 // Farewell returns the frames for a neighbour of a member that deletes its copy, released or not.
 func (k *Keeper) Farewell(to *mesh.Peer) (frames [][]byte) {
 	k.Self.Tenure, k.deleted = frame.Left, true
