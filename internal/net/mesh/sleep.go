@@ -11,7 +11,7 @@ import (
 // takes nothing until Wake, whatever the node's other groups do.
 func (g *Group) Sleep(now mono.Time) {
 	if !g.asleep && !g.left {
-		g.asleep, g.rendezvous.listed = true, false
+		g.asleep = true
 		g.closeAll(now, byeSleep)
 		g.withdraw()
 		g.detach()
