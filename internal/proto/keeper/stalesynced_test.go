@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // syncedWithout returns how long after a message is kept a visitor that lacks it last says that it is synced.
@@ -66,6 +67,13 @@ func TestAVisitorThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
 		}
 		if last := syncedWithout(t, false, apart); last > 5*time.Second {
 			t.Errorf("with keeper %d cut off it is synced for %v", seat, last)
+		} else if last > 0 {
+			unmet.Bound(t, last <= 3*time.Second, "it is synced for %v, want at most 3 s", last)
 		}
 	}
+}
+
+func TestAVisitorWhosePathDropsEveryLongPacket(t *testing.T) {
+	last := syncedWithout(t, false, func(_ *world, bob *node, p packet) bool { return p.to == bob.addr && len(p.data) > 600 })
+	unmet.Bound(t, last <= 3*time.Second, "it is synced for %v, want at most 3 s", last)
 }
