@@ -25,6 +25,7 @@ for that wish end. A holder lends from the top down, and the borrower is served 
 
 - Only delivered bundles are lent, so a half-sent message holds up nobody else.
 - Eight visitors a second are told of wishes, so thousands of holders do not all upload.
+- A visitor borrows what keepers deny even while its neighbours seem to be bringing history. Seed 56001283 failed without that.
 - Links are made as before. Loans only add a way, and older nodes ignore them.
 - A keeper checks hashes and no signatures. A member that lends a forged copy spoils the loan for an hour, and nothing else.
 

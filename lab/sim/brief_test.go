@@ -16,7 +16,7 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for story, seeds := range map[string][]int64{
-		"only sleepers hold what keepers trimmed":  {30, 521, 858, 50375, 51000147, 51000208, 52000320, 52000520, 52001171},
+		"only sleepers hold what keepers trimmed":  {30, 521, 858, 50375, 51000147, 51000208, 52000320, 52000520, 52001171, 56001283},
 		"only sleepers hold what keepers refuse":   {9202, 9265, 50193, 52000720, 52000825},
 		"refused messages need a receipt":          {50197, 51000031, 52000062, 52000117, 52001210, 52001410},
 		"no introducer, and no news of the fleet":  {356, 449, 50273, 51000358, 52000708, 52000984, 52001270},
@@ -44,6 +44,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 	for seed, story := range map[int64]string{
 		52000582: "newcomers with cold wakes pass dozens of expired branches, one search after another",
 		56000248: "a phone reports a message missing for 30 ms, 84 ms after a keeper has got it",
+		56001683: "at up to 34% loss, wakes of 2 s in 40 are too few to pass on all that has expired",
 		55000090: "no keeper has the channel, and cold wakes that seldom overlap lose what they have parked",
 	} {
 		_, err := briefDrawing.Try(budgeted(t), seed)

@@ -69,10 +69,11 @@ func (v *Visitor) tickLoans(now mono.Time) {
 			continue
 		}
 		var s loanSlip
+		var unkept []wire.ID
 		if v.member.Fetches() {
-			unkept := slices.DeleteFunc(slices.Concat(d.offered, v.summonses[seat].Unkept), func(id wire.ID) bool { return id.Height < v.member.FetchFrom() })
-			s.named = highest(slices.DeleteFunc(append(unkept, v.denied...), v.has))
+			unkept = slices.DeleteFunc(slices.Concat(d.offered, v.summonses[seat].Unkept), func(id wire.ID) bool { return id.Height < v.member.FetchFrom() })
 		}
+		s.named = highest(slices.DeleteFunc(append(unkept, v.denied...), v.has))
 		if v.deposit != nil && v.deposit.voters[seat].refusal == fleet.Full {
 			s.offered = highest(slices.DeleteFunc(slices.Clone(v.member.Heads()), func(id wire.ID) bool { return !v.member.OnDisk(id) }))
 		}
