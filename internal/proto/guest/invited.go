@@ -12,8 +12,8 @@ import (
 // The keepers that an invite names may have handed the channel on. A newcomer that finds nobody asks them for their list, and
 // dials those who have the seats now. It takes the fleet only from a neighbour, since the channel may have another by now.
 
-// firstAsking is how long it tries without that. It asks again ever more rarely, down to rarestAsking.
-const firstAsking, rarestAsking = 3 * time.Second, 5 * time.Minute
+// firstAsking is how long it tries without that, which leaves most of a short wake. It asks again ever more rarely, down to rarestAsking.
+const firstAsking, rarestAsking = 500 * time.Millisecond, 5 * time.Minute
 
 // asking is the state of that. It is zero while the member has no need to.
 type asking struct {

@@ -30,6 +30,9 @@ func TestAnInviteLeadsOnFromKeepersThatHaveLostTheirSeats(t *testing.T) {
 		bob := member{phone: w.newNode()}
 		bob.phone.start()
 		bob.phone.Join(w.now, invite, func(c *engine.Channel, err error) { bob.Channel = must(c, err) })
-		w.within(20*time.Second, "the message", func() bool { return bob.Channel != nil && bob.Had(id) && bob.Fleet() != nil })
+		w.within(time.Second, "the join", func() bool { return bob.Channel != nil })
+		if bob.blink(); !bob.Had(id) || bob.Fleet() == nil {
+			t.Errorf("owned: %v; a short wake has not brought the message and the fleet", owned)
+		}
 	}
 }
