@@ -6,4 +6,5 @@
 - **Fix.** It names an equal share of the budget as a byte limit. My first version named all of it, so an heir with the leaver's budget and more channels passed (`heir_shares_budget_with_other_channels`, found by a model that tested it).
 - **Test.** Seen to fail before: `TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway`.
 - **Cost,** by the code. A leaver with no limit waits for absent members if all its neighbours have budgets.
-- **My second version** used the equal share on both sides, so a leaver with empty channels took a tighter heir (`leaver_in_many_channels_takes_tighter_heir`, found by another model). One number cannot stand for a share that varies: the heir's least is now compared with the leaver's most. So among members with equal budgets and several channels, a leaver waits for the absent ones.
+- **My second version** used the equal share on both sides, so a leaver with empty channels took a tighter heir (`leaver_in_many_channels_takes_tighter_heir`, found by another model). One number cannot stand for a share that varies: the heir's least is now compared with the leaver's most.
+- **That third version** let no phone inherit from one with the same budget, so in a crowd no `Leave` ended (`equal_budgets_never_finish_leaving`). A leaver with a budget now asks for at most 8 MiB, or four times its log. That is a judgement, not a proof: such an heir can trim what the leaver would still have kept.

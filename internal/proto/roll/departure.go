@@ -43,8 +43,8 @@ type Log interface {
 	// KeepsFrom returns the height from which the log holds all that its bundles depend on. It returns false while the
 	// member cannot vouch for its log.
 	KeepsFrom() (uint64, bool)
-	// Limits returns the member's retention limits, with the least and the most of its node's budget that the channel may get.
-	Limits() (least, most frame.Limits)
+	// Limits returns the member's retention limits, its node's budget included: those that it offers as an heir, and those that it demands of one.
+	Limits() (offered, demanded frame.Limits)
 	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.
 	Interest(id wire.ID, head bool) Interest
 	Fetch(from *mesh.Peer, id wire.ID)
