@@ -25,6 +25,9 @@ type kept struct {
 	entries, edition uint64
 	// damaged is what the siblings are told of its bad records.
 	damaged []wire.ID
+	// cut is true while records that damage has cut off wait to be delivered again, and redelivered then holds the heads that are not on disk.
+	cut         bool
+	redelivered []wire.ID
 	// linksForRecords is true once a sibling of the first release has had more records than it can send in a call, until the
 	// keeper is informed.
 	linksForRecords bool
