@@ -25,6 +25,7 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 		"some link is always too new to answer":    {9109},
 		"keepers rest while a sleeper is linked":   {55000132},
 		"cold wakes at high loss, with no keepers": {50084},
+		"parked bundles show few gaps at a time":   {56001960},
 		"the pass dies before the attach":          {51000347, 52001096},
 	} {
 		for _, seed := range seeds {
@@ -45,6 +46,8 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 		52000582: "newcomers with cold wakes pass dozens of expired branches, one search after another",
 		56000248: "a phone reports a message missing for 30 ms, 84 ms after a keeper has got it",
 		56001683: "at up to 34% loss, wakes of 2 s in 40 are too few to pass on all that has expired",
+		56002365: "it is not traced",
+		56002404: "under a full quota, one cold sleeper stays behind; it is not traced",
 		55000090: "no keeper has the channel, and cold wakes that seldom overlap lose what they have parked",
 	} {
 		_, err := briefDrawing.Try(budgeted(t), seed)

@@ -86,3 +86,15 @@ func (h *Horizon) Binding(message wire.ID, all []frame.Disclaimer) []frame.Discl
 	ancestors := h.graph.Ahead(message)
 	return slices.DeleteFunc(all, func(d frame.Disclaimer) bool { return d.Unsure && !ancestors[d.ID] })
 }
+
+// mostLookedThrough bounds the parked messages that Gaps parses.
+const mostLookedThrough = 512
+
+// Gaps returns what parked bundles wait for, in ascending order. Each watches only a few of its cites at a time, and a brief waker
+// would need a whole search for each few. So once keepers have denied it an ID, all are listed.
+func (h *Horizon) Gaps() []wire.ID {
+	if len(h.settings.Waits.Denied) == 0 || h.graph.Copies() > mostLookedThrough {
+		return h.graph.Gaps()
+	}
+	return slices.Compact(slices.SortedFunc(slices.Values(append(h.graph.Gaps(), h.graph.Needed()...)), wire.ID.Compare))
+}
