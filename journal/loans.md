@@ -42,3 +42,12 @@ We first dropped the oldest loans when memory was full. Those are the top of the
 - A loan gives no receipt. Under a full quota, a confirmation takes one moment in which the author and a holder are linked.
 - A recovery that does not know its last message compares with each known member over a link. Keepers summon them, but the two must be awake together once.
   Keepers could vouch for a member that has visited since, if visits carried its ID and its roll. That is not built.
+
+We then ran 3,000 fresh seeds, from 56000000, on three successive builds. 14 failed, which is 0.5% where 1.3% had. Three of those led to fixes.
+
+| Still failing | Seeds |
+| --- | --- |
+| No keeper has the channel any more, and cold wakes lose what links have brought and parked | 56001615, 56002365, 56002404 |
+| A report of a missing message, under 0.1 s after a keeper has got it | 56000248, 56001072 |
+| Too few wakes at high loss | 56001683 |
+| Not traced. The first two concern keepers, and pass on a later build, perhaps only by timing. | 56001492, 56002149, 56002020, 56002600, 56002942 |

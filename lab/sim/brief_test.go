@@ -46,8 +46,8 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 		52000582: "newcomers with cold wakes pass dozens of expired branches, one search after another",
 		56000248: "a phone reports a message missing for 30 ms, 84 ms after a keeper has got it",
 		56001683: "at up to 34% loss, wakes of 2 s in 40 are too few to pass on all that has expired",
-		56002365: "it is not traced",
-		56002404: "under a full quota, one cold sleeper stays behind; it is not traced",
+		56002365: "no keeper has the channel, and a cold sleeper stays behind",
+		56002404: "the same, although one member is always awake",
 		55000090: "no keeper has the channel, and cold wakes that seldom overlap lose what they have parked",
 	} {
 		_, err := briefDrawing.Try(budgeted(t), seed)
