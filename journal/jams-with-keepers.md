@@ -42,5 +42,17 @@ Fifty phones send for 20 s through 9,000 packets a second, where the stream need
 
 ## What is left
 
+On twelve shared cores `peak_with_delay_jams` passed three runs of three, and settled in 11 or 12 s (real). On nine, beside other work that took the load average to 460, it had not settled after 30 s.
+
 A network that passes half of what the stream needs still takes about five times as long as the load lasted. A third of the pages' bytes are bundles that the visitor has parked.
 A channel without keepers has no such way out.
+
+### A crowd still drains too slowly
+
+`crowd_stays_jammed` lacked 913,000 and 845,000 of about 5.5 million deliveries in two runs, and 4 and 13 pushes were over 30 s late (real, on twelve shared cores). We did not trace the pushes.
+
+- The cores were not idle, in the run that we watched: the phones took ten. About 520 of 600 were in the mesh, and each got over 150 frames a second for 60 messages. No one function stood out in a profile.
+- The keepers share that process, and get no more of it than a phone. Their round trips were 2 to 3 s, so the backlog was packed at under 100 messages a second.
+- About 900 messages were published alone in the first 40 s. Their authors had come to the mesh when the keepers stalled, and no neighbour knew that the channel was busy.
+
+Letting members of a large channel leave the mesh too was slower: 2.2 million deliveries after 181 s, against 3.1 million after 165 s (one run each). Having all authors that lag wait for a crew changed nothing (simulated, two seeds), since those that publish alone do not lag.

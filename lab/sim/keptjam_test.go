@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/scenario"
 )
 
@@ -41,6 +42,7 @@ func TestAJamEndsWithItsLoadInAChannelWithKeepers(t *testing.T) {
 	if took > 70*time.Second {
 		t.Errorf("it usually settles %v after the load", took)
 	}
+	unmet.Bound(t, took <= 30*time.Second, "it settles %v after the load, want at most 30 s", took)
 }
 
 // switches puts the receivers behind so many queues of up to a second, which together pass so many packets a second.
