@@ -64,7 +64,7 @@ func (k *Keeper) review(now mono.Time, c *kept) {
 	if c.Recovering() != "" && k.seats.View(id) != (fleet.View{}) { // or its next start would count the disk as lost again
 		c.EndRecovery()
 	}
-	if damaged := c.Damaged(); !slices.Equal(damaged, c.damaged) {
+	if damaged := c.damage(); !slices.Equal(damaged, c.damaged) {
 		c.damaged = damaged
 		k.seats.Changed(now, id)
 	}

@@ -8,7 +8,10 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/store/disk"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 // loneRecord leaves a damaged record at the first keeper, which no other keeper or member has. All keepers are down.
@@ -92,4 +95,54 @@ func TestAKeeperMendsAnEmptiedSegmentAsItStarts(t *testing.T) {
 	w.within(time.Minute, "the mending", func() bool {
 		return k.keeper.Status(w.now).Broken == 0 && must(k.disk.Open(name)).Size() == size
 	})
+}
+
+func TestARefillWaitsForWhatASiblingHasSetAside(t *testing.T) {
+	w := newWorld(t)
+	ann, damaged := w.attached(1), w.keepers[0]
+	var last wire.ID
+	for range 30 {
+		last = ann.keep(strings.Repeat("a", 5000))
+	}
+	w.run(2 * time.Minute)
+	ann.phone.Node = nil
+	for _, name := range damaged.disk.Files() {
+		if strings.HasSuffix(name, ".log") {
+			must(must(damaged.disk.Open(name)).WriteAt([]byte("zzzz"), 45_000))
+		}
+	}
+	damaged.start()
+	w.keepers[1].wipe()
+	w.keepers[2].wipe()
+	w.run(time.Minute)
+	for _, k := range w.keepers {
+		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+	}
+	w.hold = func(p packet) bool { // no link brings anything early
+		if !session.Owns(p.data) {
+			clear(p.data)
+		}
+		return false
+	}
+	damaged.disk.SetHook(func(op memdisk.Op, name string) error { // nothing is delivered again for now
+		if op == memdisk.OpWrite && strings.HasSuffix(name, ".log") && damaged.keeper.Status(w.now).Unfilled > 0 {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	for i := range 400 {
+		if i == 20 {
+			w.hold = nil
+			damaged.disk.SetHook(nil)
+		}
+		w.run(250 * time.Millisecond)
+		for _, k := range w.keepers {
+			if k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest()); k != damaged && k.ready() && !k.Channel(ann.ID()).Had(last) {
+				t.Fatal("a keeper is ready without the sound records")
+			}
+		}
+	}
+	if !w.keepers[1].ready() || w.holders(1, last) != 3 {
+		t.Errorf("%+v", w.keepers[1].keeper.Status(w.now))
+	}
 }

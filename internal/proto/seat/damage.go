@@ -34,3 +34,9 @@ func (s *Seats) excuseDamaged(p *peer, d *debt) {
 		p.unbar(d)
 	}
 }
+
+// awaitsCut reports whether a sibling that names that damage has yet to name all that this keeper must refill.
+func (s *Seats) awaitsCut(channel wire.ChannelID, damaged []wire.ID) bool {
+	i := fleet.ShardOf(channel)
+	return slices.Contains(damaged, wire.ID{}) && !s.whole(i, &s.shards[i])
+}

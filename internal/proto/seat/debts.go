@@ -100,7 +100,7 @@ func (s *Seats) owe(now, sentAt mono.Time, p *peer, e entry) {
 	i := fleet.ShardOf(e.channel)
 	d := p.debts[e.channel]
 	if d == nil {
-		if !s.Seated(e.channel) || !s.lacks(e.channel, e.heads) {
+		if !s.Seated(e.channel) || !s.lacks(e.channel, e.heads) && !s.awaitsCut(e.channel, e.damaged) {
 			return
 		}
 		if p.debts == nil {
@@ -110,7 +110,8 @@ func (s *Seats) owe(now, sentAt mono.Time, p *peer, e entry) {
 		p.debts[e.channel], p.queue = d, append(p.queue, d)
 		p.owing[i]++
 	}
-	if d.later, d.laterAt, d.damaged = e.heads, sentAt, e.damaged; s.bars(p, i) {
+	bars := s.bars(p, i) || d.bars && s.awaitsCut(d.channel, d.damaged)
+	if d.later, d.laterAt, d.damaged = e.heads, sentAt, e.damaged; bars {
 		if !d.bars {
 			p.barring[i]++
 			d.bars, d.chaseAt = true, now
@@ -121,7 +122,7 @@ func (s *Seats) owe(now, sentAt mono.Time, p *peer, e entry) {
 
 // pay ends as much of a debt as the keeper now has, and reports whether that is all.
 func (s *Seats) pay(now mono.Time, p *peer, d *debt) bool {
-	if s.lacks(d.channel, d.heads) {
+	if s.lacks(d.channel, d.heads) || d.bars && s.awaitsCut(d.channel, d.damaged) {
 		return false
 	}
 	p.unbar(d)
@@ -186,6 +187,7 @@ func (s *Seats) chase(now mono.Time, p *peer) {
 			return true
 		case !s.feed.has(d.channel):
 			p.wants = append(p.wants, Want{Channel: d.channel})
+		case !s.lacks(d.channel, d.heads): // it awaits a cut
 		case d.tries >= shortTries:
 			s.host.Fetch(d.channel, p.Keeper, d.heads)
 			s.excuseDamaged(p, d)

@@ -126,7 +126,7 @@ type entry struct {
 	heads   []wire.ID
 	// annex is the digest of that, or 0.
 	annex uint64
-	// damaged holds the highest IDs whose records the keeper cannot supply.
+	// damaged holds the highest IDs whose records the keeper cannot supply: see Host.Damaged.
 	damaged []wire.ID
 }
 

@@ -31,7 +31,8 @@ type Host interface {
 	// Heads returns those of an open channel that are on disk, and Ticket its ticket.
 	Heads(wire.ChannelID) []wire.ID
 	Ticket(wire.ChannelID) []byte
-	// Damaged returns the IDs of an open channel's records whose bytes have gone bad. Changed follows a change in them.
+	// Damaged returns the IDs of an open channel's records whose bytes have gone bad, or only the zero ID while its heads leave out
+	// records that damage has cut off. Changed follows a change in them.
 	Damaged(wire.ChannelID) []wire.ID
 	// GiveUpDamaged gives up what damage has taken and no member in reach has. It returns the channels in which there was any.
 	GiveUpDamaged() []wire.ChannelID
