@@ -5,5 +5,5 @@
 - **Cause.** Having both siblings' annexes counted as being informed, even where the keeper had found that those may lack something kept.
 - **Fix.** A stuck keeper is not informed. And one that was away while both siblings lost their folders compares again, so that it is stuck too.
 - **Tests.** `TestAStuckKeeperIsNotInformed`, `TestAKeeperThatWasAwayWhileBothSiblingsLostTheirDisksIsStuck` and those seeds fail without the fix. `TestStuckKeepersServeWhatTheyHave` asked for the opposite, and now waits for `accept-loss`.
-- **Cost.** While a shard is stuck, also by a false alarm, its keepers push nothing, and phones cannot fetch an owned channel's messages from them. Those may be reported missing meanwhile, as when keepers are down. The judge excuses that only after two lost folders.
-- **Left, and caused by this fix.** After a false alarm such a report is a wrong answer. Seed 428 of `--attached`, which CI has always drawn, shows it, and is now an expected failure. The fix stays, since the old bug served a banned member. Not tried: holding a report back while keepers answer that they are not ready.
+- **Cost.** While a shard is stuck, also by a false alarm, its keepers push nothing, and phones cannot fetch an owned channel's messages from them.
+- **Caused by this fix,** and since [fixed](withheld-is-reported-missing.md): members reported such messages missing.

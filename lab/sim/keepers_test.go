@@ -54,6 +54,7 @@ func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
 		700340: "keepers are stuck, and a ban has gone with their disks",
 		701403: "only a stuck keeper has a message",
 		700489: "likewise, after changes of the list",
+		701337: "stuck keepers withhold a message whose author's copy is damaged",
 		40146:  "a keeper is replaced once the fleet's Grant is void",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {

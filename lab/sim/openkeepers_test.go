@@ -9,7 +9,6 @@ import (
 func TestSeedsThatShowOpenBugsOfKeepers(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		701337: "a message is reported missing while stuck keepers withhold it, and its author's copy is damaged",
 		701606: "a phone that trims is shown a first try after its retry, with no mark",
 		702028: "only a fleet whose Grant is void has some messages, which is probably the judge's fault",
 	} {

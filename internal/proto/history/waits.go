@@ -125,6 +125,8 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 			}
 		case f.Claimed:
 			w.Hindered = 0
+		case now < g.withheldUntil:
+			w.Hindered += step / withheldPatience
 		}
 	}
 	if h.countedAt = now; trimmed {
