@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/lab/plan"
 )
 
 // A record is kept like a message: once two keepers have it on disk under one view. It then outlasts one lost folder at
@@ -62,9 +60,6 @@ func (f *keeperFleet) reviewRecords() error {
 				if err := f.compareRecords(room, h, other); err != nil {
 					return err
 				}
-			}
-			if f.twoLost && h.view == (fleet.View{}) && h.inner.Status(h.mono()).Stuck > 0 {
-				room.withheldUntil[h.index] = f.run.now.Add(cmp.Or(f.run.chaos.FaultMemory, plan.FaultMemory))
 			}
 			if err := f.checkServed(room, h); err != nil {
 				return err
