@@ -7,5 +7,4 @@
 - **Rejected,** by argument. Passing the record at the siblings would make its sequel a head, and fail every `Sync`. Going by a failed search alone would excuse a sibling that is only out of reach.
 - **Tests.** `TestADamagedRecordThatWasNeverKeptStopsNoOtherKeeper` and `TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator` fail without the fix.
 - **Cost.** One byte for each channel in a report. If one holder of a kept message is rolled back while the other's copy is damaged, only the damaged keeper's status reports the loss. A keeper of an earlier release names no damage, and gives none up.
-- **Left,** found by a model acting as tester (`accept_loss_fails_every_sync`). After `accept-loss` the damaged keeper delivers the record's sequel, so each phone's `Sync` fails until its app gives the record up (real).
-  Dropping the sequel would spare that. But the keeper has given a receipt for it, which may have confirmed it, so we chose a reported gap over a silent loss.
+- **Caused by this fix,** and since [fixed](accept-loss-fails-every-sync.md): every `Sync` failed after `accept-loss`.

@@ -49,6 +49,8 @@ type reading struct {
 	standing
 	rumours []rumour
 	fenced  [fleet.Shards]fencing
+	// mending holds the channels in which it names damage.
+	mending []wire.ChannelID
 	ledger
 	annexLedger
 }
@@ -194,6 +196,7 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		s.unpack(p, got)
 	}
 	for _, e := range r.entries {
+		p.noteDamage(e)
 		s.owe(now, sentAt, p, e)
 		s.oweAnnex(now, p, e)
 	}
