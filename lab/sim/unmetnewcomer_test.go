@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // Only the introducer has heard of Cat, who joins while the others are off.
@@ -53,4 +56,108 @@ func TestALeaverThatHasSleptAsksTheIntroducerBeforeItDeletesTheLastCopy(t *testi
 		}
 		s.within(10*time.Second, "she has deleted her copy", ann.gone)
 	}
+}
+
+// lastMember returns Ann, who has a confirmed message and whom Bob has left.
+func lastMember(s *story) (*person, wire.ID) {
+	ann, bob := s.pair()
+	id := ann.say("last words")
+	s.allArrive(time.Minute)
+	bob.quit()
+	s.wait(time.Minute)
+	return ann, id
+}
+
+func TestOnlyAFreshRosterReleasesTheLastLeaver(t *testing.T) {
+	t.Parallel()
+	for _, joins := range []bool{false, true} {
+		for _, offline := range []time.Duration{0, 8 * time.Second, 10 * time.Minute} {
+			s := newStory(t, setting{})
+			ann, id := lastMember(s)
+			s.cut(ann)
+			cat := s.newcomer()
+			if joins {
+				cat.restart()
+				s.wait(10 * time.Second)
+				cat.kill()
+			}
+			s.wait(time.Minute)
+			ann.depart()
+			s.wait(offline)
+			if s.heal(); joins {
+				s.wait(2 * time.Minute)
+				cat.restart()
+				cat.hears(time.Minute, id)
+			}
+			s.within(time.Minute, "she has deleted her copy", ann.gone)
+		}
+	}
+}
+
+func TestTheLastLeaverWaitsUntilARestartedIntroducerHasItsMembersBack(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, id := lastMember(s)
+	ann.sleep()
+	cat := s.join()
+	s.wait(2 * time.Minute)
+	s.introducer().halt()
+	(&introducerProgram{host: s.introducer(), entropy: rand.NewChaCha8([32]byte{1})}).start()
+	ann.depart()
+	ann.wake()
+	cat.hears(2*time.Minute, id)
+	s.within(time.Minute, "she has deleted her copy", ann.gone)
+}
+
+func TestTheLastLeaverIsReleasedAtOnceIfItCanKnow(t *testing.T) {
+	t.Parallel()
+	for _, introducers := range []int{0, 1, 2} { // the second is dead
+		s := newStory(t, setting{noLoss: true, noIntroducer: introducers == 0})
+		if introducers == 2 {
+			s.invite.Introducers = append(s.invite.Introducers, s.world.hosts[11].socketAddr())
+		}
+		ann, _ := lastMember(s)
+		ann.depart()
+		s.within(2*time.Second, "she has deleted her copy", ann.gone)
+	}
+}
+
+func TestNobodyVouchesPastNewcomersThatOnlyTheIntroducerNames(t *testing.T) {
+	t.Parallel()
+	for _, join := range []bool{false, true} {
+		s := newStory(t, setting{noLoss: true})
+		server := s.newcomer()
+		server.config.Advertise = server.socketAddr()
+		server.restart()
+		bob := s.join()
+		s.wait(time.Minute)
+		bob.sleep()
+		s.wait(5 * time.Second)
+		if s.cut(server); join {
+			ann, cat := s.join(), s.join()
+			s.wait(20 * time.Second)
+			cat.hears(time.Minute, ann.say("news"))
+			ann.kill()
+			cat.kill()
+		}
+		s.wait(2 * time.Minute)
+		s.heal()
+		bob.wake()
+		s.within(20*time.Second, "Bob's Sync ends", bob.sync())
+		s.expect(bob.channel.IsWitness(bob.clock) != join, "it is vouched for only if nobody has joined, and some have: %v", join)
+	}
+}
+
+func TestASilentIntroducerHoldsASyncUpBrieflyAndVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	ann, bob := s.pair()
+	ann.sleep()
+	bob.sleep()
+	s.introducer().halt()
+	s.wait(time.Minute)
+	ann.wake()
+	bob.wake()
+	s.within(4*time.Second, "Bob's Sync ends", bob.sync())
+	s.expect(!bob.channel.IsWitness(bob.clock), "nobody has vouched")
 }

@@ -57,7 +57,7 @@ func (g *Group) SetIntroducers(now mono.Time, shared, own []Introducer) {
 	for _, v := range old {
 		g.node.releaseStation(v.station)
 	}
-	g.rendezvous.visits = visits
+	g.rendezvous.visits, g.rendezvous.hasIntroducers = visits, len(shared)+len(own) > 0
 	g.wake(now)
 }
 

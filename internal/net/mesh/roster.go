@@ -30,8 +30,6 @@ const (
 	// starvedAfter is how long a group lacks links that it needs before it takes relayed ones. A message in a small
 	// channel is confirmed sooner.
 	starvedAfter = 15 * time.Second
-	// askingTime is how long AskWhoIsRegistered waits for an introducer that does not answer.
-	askingTime = 5 * time.Second
 	// triedLife outlasts the time that an introducer takes to notice that a member has fallen asleep.
 	triedLife = keepAliveEvery + 5*time.Second
 )
@@ -145,8 +143,6 @@ func (g *Group) Spare(now mono.Time, addrs []netip.AddrPort) {
 
 func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer) {
 	r := &g.rendezvous
-	v.named, r.askingUntil = append(append(v.named[:0], answer.Seniors...), answer.Others...), 0
-	r.listed = true
 	if other := func(c link.Contact) bool { return !slices.Contains(r.spared, c.Addr) }; !slices.ContainsFunc(answer.Seniors, other) && !slices.ContainsFunc(answer.Others, other) {
 		answer = &introducer.Answer{Rank: answer.Rank}
 	}
@@ -242,25 +238,4 @@ func relayedPause(took time.Duration) time.Duration {
 		return 0
 	}
 	return min(took/3, openingLife/2)
-}
-
-// AskWhoIsRegistered has the group get a roster as soon as it is awake, unless it has had one since it woke.
-func (g *Group) AskWhoIsRegistered(now mono.Time) {
-	if r := &g.rendezvous; !r.listed {
-		r.askingUntil, r.askAt = mono.Never, now
-		g.wake(now)
-	}
-}
-
-// Asking reports whether that roster may yet come.
-func (g *Group) Asking() bool { return g.rendezvous.askingUntil != 0 }
-
-// Registered returns the other members in each introducer's last roster, silent or not, unless they are known to be gone.
-func (g *Group) Registered() (contacts []link.Contact) {
-	for _, v := range g.rendezvous.visits {
-		contacts = append(contacts, v.named...)
-	}
-	return slices.DeleteFunc(contacts, func(c link.Contact) bool {
-		return c.ID == g.id || slices.Contains(g.lost.left, c.ID) || g.superseded(c)
-	})
 }

@@ -47,12 +47,12 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 func (c *Channel) AfterDeparture(done func(error)) (soon bool) {
 	messages, _ := c.outbox.Size()
 	c.handedOn = done
-	return messages == 0 && (len(c.peers()) > 0 || c.group.Asking() && c.meshed() && len(c.roll.Staying()) == 0)
+	return messages == 0 && (len(c.peers()) > 0 || c.Owes() && c.group.TakingHeadcount())
 }
 
 // Owes reports whether the member has something that must reach a member that is staying, or the keepers, before it is deleted.
 func (c *Channel) Owes() bool {
-	return !c.left && (!c.roll.Released() || c.guest.Subscribed() || c.guest.MayHoldLastRecords(c.roll.IsCrowd() || len(c.roll.Staying()) > 0))
+	return !c.left && (c.guest.Subscribed() || c.guest.MayHoldLastRecords(c.roll.IsCrowd() || len(c.roll.Staying()) > 0) || !c.roll.Released())
 }
 
 // OwedBesideOutbox is [guest.Guest.Owed].

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // that have just woken agree with each other whatever they have missed. So the app is told that it is up to date only once
 //
 //   - a witness has answered, which is a member that has been shown to be up to date itself, or
-//   - every member of the channel has answered, or
+//   - every member that the rolls and the introducers name has answered, or
 //   - some member has answered, and absent ones have been dialled for longDial.
 //
 // Until then the rounds repeat. An answer from a member that is recovering counts for none of these,
@@ -24,6 +25,9 @@ import (
 // witnessAfter is how long a member must stay in touch to become a witness by itself, as the first to start must. By then
 // each running member that knows of it has dialled it.
 const witnessAfter = 40 * time.Second
+
+// introducerWait takes the place of longDial if all known members have answered, and no introducer has said whether there are more.
+const introducerWait = 2 * time.Second
 
 // serverDial gives a server time to restart, and leaves a call of Sync under 20 s.
 const serverDial = 18 * time.Second
@@ -68,6 +72,8 @@ type proof struct {
 	soughtAt mono.Time
 	// serverLostAt is when a public neighbour that had been there for long last fell silent.
 	serverLostAt mono.Time
+	// allAt is since when all known members have answered in each round, or 0.
+	allAt mono.Time
 	// witnessAt is from when the member is a witness.
 	witnessAt mono.Time
 	// awaitsServer is true while only the time has ended the app's round, and a server is still being dialled.
@@ -146,8 +152,8 @@ func (s *Syncer) noticeCut(now mono.Time, newcomer *mesh.Peer) {
 	at, until := s.member.CutOffAt()
 	heard := func(p *mesh.Peer) bool { return p != newcomer && p.Heard > at }
 	if at > s.inTouchAt && s.member.Public() && !slices.ContainsFunc(s.member.Peers(), heard) {
-		if s.met, s.backAt = nil, 0; until != mono.Never {
-			until, s.backAt = until.Add(witnessAfter), now
+		if s.met, s.backAt = nil, now; until != mono.Never {
+			until = until.Add(witnessAfter)
 		}
 		s.witnessAt, s.stayed, s.linkedAt = max(s.witnessAt, until), false, now
 		s.Request(now)
@@ -204,9 +210,19 @@ func (s *Syncer) weigh(now mono.Time) {
 		dialUntil = max(dialUntil, s.soughtAt.Add(longDial))
 	}
 	s.excused = s.excused && s.hasRecovering()
+	all, sure := false, false
+	if !s.hasWitness() && (counted == 0 || now < dialUntil || !s.Witness(now)) && present == len(s.member.Peers()) {
+		all, sure = s.member.Everyone()
+	}
+	if !all {
+		s.allAt = 0
+	} else { // there is nobody to dial
+		s.allAt = cmp.Or(s.allAt, now)
+		dialUntil = min(dialUntil, s.allAt.Add(introducerWait))
+	}
 	doubt := NoDoubt
 	switch {
-	case s.hasWitness() || (counted == 0 || now < dialUntil || !s.Witness(now)) && present == len(s.member.Peers()) && s.member.Everyone():
+	case s.hasWitness() || all && (sure || s.Witness(now)):
 		s.witnessAt = min(s.witnessAt, now)
 	case counted == 0 && !s.excused:
 		doubt = OnlyRecovering

@@ -32,9 +32,9 @@ type Member interface {
 	// Peers returns the links that are up, oldest first. Unreached reports whether further known members are being dialled.
 	Peers() []*mesh.Peer
 	Unreached() bool
-	// Everyone reports whether the neighbours are known to be all the other members.
-	Everyone() bool
-	// AbsentAmong reports whether each absent member had one of those links. That is known once the neighbours have shown their rolls.
+	// Everyone reports whether the neighbours are all the other members that anybody names. That is sure once the introducers have been heard.
+	Everyone() (all, sure bool)
+	// AbsentAmong reports whether each absent member had one of those links. That is known once the neighbours and introducers have named theirs.
 	AbsentAmong(former []*mesh.Peer) (all, known bool)
 	// Public reports whether any member can dial this one.
 	Public() bool

@@ -100,9 +100,7 @@ func (k *Keeper) leaving() bool { return k.Self.Tenure == frame.Left }
 func (k *Keeper) SetLeaving(now mono.Time, leaving bool) {
 	// A long roll takes longer to hand on, and to dial all of it meanwhile would fill a phone's line.
 	k.seekAt, k.seekGap = now.Add(firstSeek*time.Duration(1+len(k.Members)/(2*frame.MaxAbsent))), firstSeek
-	if k.forgetHeirs(); leaving {
-		k.member.AskIntroducers()
-	}
+	k.forgetHeirs()
 	if leaving == k.leaving() {
 		k.Changed(now)
 		return
@@ -168,7 +166,7 @@ func (k *Keeper) Farewell(to *mesh.Peer) (frames [][]byte) {
 	return frames
 }
 
-// Released reports whether a leaver may delete its copy.
+// Released reports whether a leaver may delete its copy. If only a headcount is lacking, it begins one.
 func (k *Keeper) Released() bool {
 	switch {
 	case !k.leaving() || k.member.Sending():
@@ -183,26 +181,13 @@ func (k *Keeper) Released() bool {
 		return true
 	case slices.ContainsFunc(k.Departed, func(n frame.Name) bool { return n.Tenure == frame.Replaced }):
 		return false
-	case k.member.AwaitsIntroducers() || len(k.unmet()) > 0:
+	case k.member.Relisting() || len(k.unmet()) > 0:
 		return false
 	}
 	// Confirmed history with nobody on the roll means that the roll was lost, or is a crowd.
 	return len(k.Members) > 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
 		return !hasLeft(e) && (k.member.Mending() || !slices.Contains(k.served, e.ID))
-	})
-}
-
-// unmet returns the absent members that are on no roll, as when only an introducer names them.
-func (k *Keeper) unmet() (unmet []link.Contact) {
-	if k.Crowd {
-		return nil
-	}
-	for _, c := range append(k.member.Lost(), k.member.Registered()...) {
-		if !k.AccountsFor(c.ID) && !slices.ContainsFunc(unmet, func(other link.Contact) bool { return other.ID == c.ID }) {
-			unmet = append(unmet, c)
-		}
-	}
-	return unmet
+	}) && k.member.Headcount()
 }
 
 // Unserved counts the members that a leaver may keep its copy for, and those of them that are replaced. No member can tell
@@ -264,6 +249,9 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 			for _, c := range k.unmet() {
 				k.member.Expect(c)
 			}
+		}
+		if len(k.unmet()) > 0 { // they may have left
+			k.member.Headcount()
 		}
 		k.member.Seek()
 		k.askDeclinersAgain()

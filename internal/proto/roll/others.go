@@ -1,0 +1,33 @@
+package roll
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// Who else may be in the channel? Those on the roll, and the unmet. Whoever concludes that there is nobody further, to delete
+// the last copy or to vouch for a Sync, also needs a fresh headcount: see [mesh.Group.Headcount].
+
+// unmet returns the members that are on no roll, as when only an introducer names them.
+func (k *Keeper) unmet() []link.Contact {
+	if k.Crowd {
+		return nil
+	}
+	unmet := slices.DeleteFunc(k.member.Lost(), func(c link.Contact) bool { return k.AccountsFor(c.ID) })
+	for _, c := range k.member.Registered() {
+		if k.find(c.ID) == nil && !k.Gone(c.ID) && !slices.ContainsFunc(unmet, func(other link.Contact) bool { return other.ID == c.ID }) {
+			unmet = append(unmet, c)
+		}
+	}
+	return unmet
+}
+
+// AbsentAmong reports whether each member that may be absent had one of those links.
+func (k *Keeper) AbsentAmong(former []*mesh.Peer) bool {
+	return !k.Crowd && len(k.unmet()) == 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
+		return k.misses(e) && !slices.ContainsFunc(former, func(p *mesh.Peer) bool { return idOf(p) == e.ID })
+	})
+}
