@@ -111,7 +111,7 @@ func TestLastMemberLeavesAtOnce(t *testing.T) {
 	s.heal()
 	s.within(time.Minute, "the first has gone", ann.gone)
 	bob.depart()
-	s.expect(bob.gone(), "nobody is left to hand the log to")
+	s.within(300*time.Millisecond, "the introducer has said that nobody is left to hand the log to", bob.gone)
 }
 
 // Whichever disk operation of a Leave fails, the channel is closed, and a message that is saved after
