@@ -38,3 +38,11 @@ func TestLargestRollFramesFitAPacket(t *testing.T) {
 		},
 		frame.Bequest{Serial: math.MaxUint64, IDs: slices.Repeat([]wire.ID{{Height: wire.MaxHeight}}, frame.MaxBequeathed)})
 }
+
+func TestACeilingIsAFrameOfItsOwnAfterTheAccepted(t *testing.T) {
+	f, data := frame.Accepted{Serial: 3, From: 9, Limits: frame.Limits{Bytes: 5, Ceiling: 10, Age: 7}}, unhex("3e 03 09 00 05 07 c8 01 0a")
+	r := wire.NewReader(data)
+	if r.Byte(); frame.ReadAccepted(&r) != f || r.Len() != 0 || !slices.Equal(f.Append(nil), data) {
+		t.Errorf("it is written as %x", f.Append(nil))
+	}
+}

@@ -12,8 +12,10 @@ const (
 	DatedCuts Features = 1 << 0
 	// OwedGaps is for a node that passes on news of messages that are parked behind a given-up one.
 	OwedGaps Features = 1 << 3
+	// Ceilings is for a leaver that compares its whole disk budget with its heir's.
+	Ceilings Features = 1 << 4
 	// Known holds all the features of this build.
-	Known = DatedCuts | OwedGaps
+	Known = DatedCuts | OwedGaps | Ceilings
 )
 
 // Dialect is what a node can speak, or what both ends of a link can.

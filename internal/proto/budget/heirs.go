@@ -1,10 +1,30 @@
 package budget
 
-// A leaver with a budget has agreed to forget, so it asks of an heir no more room than ampleBytes, or ampleLogs times its log.
-// Otherwise no phone could inherit from another with the same budget.
-const ampleBytes, ampleLogs = 8 << 20, 4
+import (
+	"cmp"
 
-// ForHeirs returns the room that a channel is sure of, and that which it asks of its heir. Zero is no limit.
-func (d *Disk) ForHeirs(channels int, logBytes int64) (sure, asked int64) {
-	return d.limit / int64(max(1, channels)), min(d.limit, max(ampleBytes, ampleLogs*logBytes))
+	"kestrel.example/skein/internal/format/frame"
+)
+
+// Under a budget a channel's room varies, from an equal share to all of it. An heir's is no tighter if neither end is lower
+// than the leaver's. The leaver's log may be using more than its share, so the heir must also be sure of room for that to grow.
+
+// A log has room to grow in growth times its size, or in leastRoom.
+const growth, leastRoom = 4, 8 << 20
+
+// Limits adds the budget to a channel's own limits, on a node with so many channels.
+func (d *Disk) Limits(own frame.Limits, channels int) frame.Limits {
+	under := func(room int64) int64 { return cmp.Or(min(own.Bytes, room), own.Bytes, room) }
+	return frame.Limits{Bytes: under(d.limit / int64(max(1, channels))), Ceiling: under(d.limit), Age: own.Age}
+}
+
+// Demand returns what a leaver with those limits asks of its heir. In a crowd nothing but an heir ends the wait, so there
+// the lesser of the share and the room to grow will do.
+func Demand(own frame.Limits, logBytes int64, crowd bool) frame.Limits {
+	if room := min(own.Ceiling, max(leastRoom, growth*logBytes)); crowd {
+		own.Bytes = min(own.Bytes, room)
+	} else {
+		own.Bytes = max(own.Bytes, room)
+	}
+	return own
 }

@@ -366,7 +366,9 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 	}
 	from, sound := k.member.KeepsFrom()
 	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true}
-	answer.Limits, _ = k.member.Limits()
+	if answer.Limits, _ = k.member.Limits(); !p.Dialect().Has(link.Ceilings) {
+		answer.Limits.Ceiling = 0
+	}
 	for _, id := range n.owed.IDs {
 		interest := k.member.Interest(id, n.owed.Heads)
 		sound, answer.All = sound && interest != Wanted, answer.All && interest == Held
