@@ -8,3 +8,8 @@
 - **Cost,** by the code. A leaver with no limit waits for absent members if all its neighbours have budgets.
 - **My second version** used the equal share on both sides, so a leaver with empty channels took a tighter heir (`leaver_in_many_channels_takes_tighter_heir`, found by another model). One number cannot stand for a share that varies: the heir's least is now compared with the leaver's most.
 - **That third version** let no phone inherit from one with the same budget, so in a crowd no `Leave` ended (`equal_budgets_never_finish_leaving`). A leaver with a budget now asks for at most 8 MiB, or four times its log. That is a judgement, not a proof: such an heir can trim what the leaver would still have kept.
+- **The rule that was wrong** in all four was to name one number for room that has two ends. A budget of 10 MB inherited from one of 1,000 (simulated).
+  An heir now names its equal share and its whole budget, and neither may be less than the leaver's. The room for the log to grow is asked on top, and no longer in their place.
+  `TestAnHeirHasNoSmallerBudgetOrShareThanItsLeaver` was seen to fail before.
+- **Its cost.** Frame 200 and feature bit 4. While a member is away, a leaver waits if all its neighbours have its budget and more channels.
+  In a crowd that wait would never end, so there the same budget is enough, with room for the log to grow.

@@ -1,7 +1,8 @@
-# A returning server vouches without those who joined meanwhile (open)
+# A returning server vouched without those who had joined meanwhile
 
 - **Found by** a model acting as tester, at 330eb025 (`cases/bugs/returning_server_vouches_past_newcomers.py`).
 - **How it showed** (real). A server was cut off for 90 s, in which two members joined and confirmed a message. A phone that woke as it returned got a `Sync` by neighbours without that message.
-- **Cause.** By the code, `Everyone` and `AbsentAmong` go by the roll, and ignore the introducer's roster.
-- **Fix.** Not tried. Both should await a fresh roster, as a leaver does.
-- **Test.** The case, which is expected to fail.
+- **Cause.** `Everyone` and `AbsentAmong` went by the roll, and ignored the introducer's roster.
+- **Fix.** Both use [the leaver's rule](../who-else-is-there.md).
+- **Tests,** seen to fail before: `TestNobodyVouchesPastNewcomersThatOnlyTheIntroducerNames`, `TestASilentIntroducerHoldsASyncUpBrieflyAndVouchesForNothing`.
+- **Cost.** A `Sync` that all members answer, none of them a witness, also asks each introducer. If none answers, it takes 2 s more and is by `nobody`.
