@@ -1,0 +1,83 @@
+package keeper_test
+
+import (
+	"path"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// far gives a phone a round trip of 200 ms.
+func (w *world) far(phone *node) {
+	w.hold = func(p packet) bool {
+		return (p.from == phone.addr || p.to == phone.addr) && time.Duration(w.now)%(100*time.Millisecond) != 0
+	}
+}
+
+// wakeFor is a wake of a fixed length, and the pause after it.
+func (m *member) wakeFor(d time.Duration, cold bool) {
+	w := m.phone.w
+	m.wakeUp(cold)
+	m.Sync(w.now)
+	w.run(d)
+	w.sleep(*m)
+}
+
+func (n *node) notesParked() bool {
+	return slices.ContainsFunc(must(n.disk.List("channels")), func(name string) bool { return path.Ext(name) == ".parked" })
+}
+
+// lowBranch returns a sleeper that lacks a long branch under its start, which only Ann can bring it.
+func (w *world) lowBranch() (ann, bob member, head wire.ID) {
+	ann = w.attached(1)
+	cay := guestOf(ann, engine.Settings{})
+	w.sleep(ann)
+	for i := range 300 {
+		cay.keep(strconv.Itoa(i))
+	}
+	w.run(time.Minute)
+	bob = guestOf(cay, engine.Settings{FromNow: true})
+	w.sleep(bob)
+	for _, k := range w.keepers {
+		k.Node = nil
+	}
+	for i := range 120 {
+		head = ann.send(strconv.Itoa(i))
+		w.run(step)
+	}
+	ann.wakeUp(false)
+	w.run(time.Minute)
+	w.far(bob.phone)
+	return ann, bob, head
+}
+
+func TestWhatIsParkedOutlastsTheProcess(t *testing.T) {
+	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
+		_, bob, head := w.lowBranch()
+		for wakes := 0; !bob.Had(head); wakes++ {
+			if bob.wakeFor(briefWake, cold); wakes == 15 {
+				t.Fatal("the wakes do not add up")
+			}
+		}
+		if bob.phone.notesParked() {
+			t.Error("the note stays")
+		}
+	})
+}
+
+func TestTheNoteOfWhatIsParkedGoesWithItsChannel(t *testing.T) {
+	w := newWorld(t)
+	_, bob, _ := w.lowBranch()
+	for wakes := 0; !bob.phone.notesParked(); wakes++ {
+		if bob.wakeFor(briefWake, true); wakes == 5 {
+			t.Fatal("nothing is noted")
+		}
+	}
+	if bob.throwAway(); bob.phone.notesParked() {
+		t.Error("the note stays")
+	}
+}
