@@ -18,6 +18,7 @@ import (
 
 // actor is a scripted member. Every actor of a play is linked to the first, unless the script says otherwise.
 type actor struct {
+	patience time.Duration
 	*history.History
 	out   pacetest.Sender
 	peers []*mesh.Peer
@@ -48,7 +49,7 @@ func (a *actor) Blocks(wire.ID) bool            { return !a.idle }
 func (a *actor) Start() uint64                  { return a.start }
 func (a *actor) Top() uint64                    { return 10 }
 func (a *actor) Consents(wire.ID) bool          { return a.consents || a.joining }
-func (a *actor) GiveUpAfter() time.Duration     { return 0 }
+func (a *actor) GiveUpAfter() time.Duration     { return a.patience }
 func (a *actor) Wall() time.Time                { return time.Time{} }
 func (a *actor) Joining() bool                  { return a.joining }
 func (a *actor) ChoosingStart() bool            { return a.fromNow && len(a.Waivers) == 0 }
