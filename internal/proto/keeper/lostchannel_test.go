@@ -1,0 +1,52 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/seat"
+)
+
+// Only a neighbour names the head, so no look waits for it.
+func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
+	for name, refuse := range map[string]func(*world){
+		"quota": func(w *world) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 }) },
+		"loss": func(w *world) {
+			for _, k := range w.keepers {
+				k.wipe()
+			}
+			w.run(8 * time.Second)
+			for _, k := range w.keepers {
+				k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			ann := w.attached(1)
+			ann.configure(func(s *engine.Settings) { s.RetainAge = time.Second })
+			bob, cay := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{RetainAge: time.Second})
+			ann.keep("welcome")
+			w.run(time.Second)
+			w.sleep(bob)
+			refuse(w)
+			for _, k := range w.keepers {
+				k.cutOff = true
+			}
+			head := cay.send("soon trimmed")
+			w.run(2 * time.Minute)
+			for _, k := range w.keepers {
+				k.cutOff = false
+			}
+			w.run(3 * time.Minute)
+			for wakes := 0; !slices.Contains(bob.Status().Missing, head); wakes++ {
+				if bob.wakeFor(briefWake, true); wakes == 40 {
+					t.Fatal("nothing is reported")
+				}
+			}
+		})
+	}
+}
