@@ -53,18 +53,37 @@ func (o *Outbox) noteHeld(now mono.Time) *folder.Held {
 	return &held
 }
 
-// EndStay precedes the sleep of a member whose keepers refuse its messages. It may meet a holder only for a moment, so the
-// time for which it has just asked and dialled in vain counts towards their wait. Amend stores that.
-func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, amend func(change func(*folder.Settings))) {
-	if len(peers) == 0 || o.logged == 0 {
+// Time spent asking in vain is counted at most every countEvery. A pause of over longestCount may have been a freeze.
+const countEvery, longestCount = 250 * time.Millisecond, 2 * time.Second
+
+// KeepersRefuse is called at each tick of a member whose keepers refuse its messages. It may meet a holder only for a moment, so the
+// time for which it asks and dials in vain counts towards their wait.
+func (o *Outbox) KeepersRefuse(now mono.Time, peers []*mesh.Peer) {
+	if now.Sub(o.countedAt) >= countEvery {
+		o.countAsking(now, peers)
+	}
+}
+
+func (o *Outbox) countAsking(now mono.Time, peers []*mesh.Peer) {
+	since := max(o.countedAt, o.neededSince, now.Add(-longestCount))
+	if o.countedAt = now; len(peers) == 0 {
 		return
 	}
-	asked := now.Sub(max(*o.linkedAt.At(peers[0]), o.neededSince))
-	held := folder.Held{First: o.chain[0].id}
+	asked := now.Sub(max(since, *o.linkedAt.At(peers[0])))
 	for _, e := range o.chain[:o.logged] {
 		if e.heldFor = min(e.heldFor+asked, patience); e.heldSince != 0 {
 			e.heldSince = cmp.Or(min(e.heldSince, now.Add(-e.heldFor)), 1)
 		}
+	}
+}
+
+// EndStay precedes the sleep of such a member. Amend stores the wait.
+func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, amend func(change func(*folder.Settings))) {
+	if o.countAsking(now, peers); len(peers) == 0 || o.logged == 0 {
+		return
+	}
+	held := folder.Held{First: o.chain[0].id}
+	for _, e := range o.chain[:o.logged] {
 		if e.heldFor >= o.chain[0].heldFor {
 			held.Last, held.For = e.id, o.chain[0].heldFor
 		}
