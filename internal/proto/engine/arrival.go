@@ -2,16 +2,13 @@ package engine
 
 import (
 	"slices"
-	"time"
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/branch"
 	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/pace"
 	"kestrel.example/skein/internal/proto/progress"
 	"kestrel.example/skein/internal/store"
 )
@@ -20,9 +17,6 @@ import (
 
 // fewNeighbours is up to how many neighbours a member may have nobody but an author to get its history from.
 const fewNeighbours = 3
-
-// refetchedFanOut is how many neighbours hear of a trimmed bundle that was fetched again: enough for nearly every member to hear through loss.
-const refetchedFanOut = 8
 
 // unknownCiteLimit is how many unknown cites a second the bundles that a member relays may have. Anyone can sign bundles
 // that cite what does not exist, and every member that got them would ask for it.
@@ -123,18 +117,9 @@ func (c *Channel) arrivedOld(a *fetch.Arrival) {
 		return
 	}
 	if c.horizon.KeepRefetched(a.Bundle); !a.History {
-		c.announceRefetched(a.Bundle, c.server.Obtained(c.now(), a.Bundle, a.Holders))
+		c.history.AnnounceRefetched(c.now(), a.Bundle.ID, c.server.Obtained(c.now(), a.Bundle, a.Holders), c.node.rand)
 	}
 	c.retryLaterIf(c.graph.Add(a.Bundle, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))
-}
-
-func (c *Channel) announceRefetched(b *wire.Bundle, holders []*mesh.Peer) {
-	peers, have := c.peers(), frame.Have{Hop: frame.FarHop, ID: b.ID}.Append(nil)
-	for _, i := range c.node.rand.Perm(len(peers))[:min(len(peers), refetchedFanOut)] {
-		if !slices.Contains(holders, peers[i]) {
-			c.queue.Send(c.now(), peers[i], pace.Terms{Class: pace.Relay, Life: time.Second}, have)
-		}
-	}
 }
 
 // relays reports whether a is live traffic. Neighbours fetch history and missing parents for themselves.

@@ -23,6 +23,23 @@ func (h *History) Announce(now mono.Time, to *mesh.Peer, parked []wire.ID, rando
 		random.Shuffle(len(heads), func(i, j int) { heads[i], heads[j] = heads[j], heads[i] })
 	}
 	for _, id := range heads[:min(len(heads), maxAnnounced)] {
-		h.out.Send(now, to, pace.Terms{Class: pace.Relay, Life: time.Second}, frame.Have{Hop: frame.FarHop, ID: id}.Append(nil))
+		h.sayHeld(now, to, id)
 	}
+}
+
+// refetchedFanOut is how many neighbours hear of a trimmed bundle that was fetched again: enough for nearly every member to hear through loss.
+const refetchedFanOut = 8
+
+// AnnounceRefetched tells some neighbours of such a bundle, unless they are among its holders.
+func (h *History) AnnounceRefetched(now mono.Time, id wire.ID, holders []*mesh.Peer, random *rand.Rand) {
+	peers := h.member.Peers()
+	for _, i := range random.Perm(len(peers))[:min(len(peers), refetchedFanOut)] {
+		if !slices.Contains(holders, peers[i]) {
+			h.sayHeld(now, peers[i], id)
+		}
+	}
+}
+
+func (h *History) sayHeld(now mono.Time, to *mesh.Peer, id wire.ID) {
+	h.out.Send(now, to, pace.Terms{Class: pace.Relay, Life: time.Second}, frame.Have{Hop: frame.FarHop, ID: id}.Append(nil))
 }
