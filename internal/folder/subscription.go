@@ -1,12 +1,14 @@
 package folder
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,12 +22,32 @@ import (
 // Live reports whether a subscription, which may be nil, asks for pushes.
 func (s *Subscription) Live() bool { return s != nil && s.Endpoint != "" }
 
+// Equal reports whether two subscriptions, which may be nil, are the same.
+func (s *Subscription) Equal(other *Subscription) bool {
+	return s == other || s != nil && other != nil && s.Endpoint == other.Endpoint && bytes.Equal(s.PublicKey, other.PublicKey) && bytes.Equal(s.Auth, other.Auth)
+}
+
+// Wish is what a member's settings ask of its keepers. The zero Wish asks for no pushes.
+type Wish struct {
+	Target *Subscription
+	Muted  bool
+}
+
+// Wish returns that of the settings.
+func (s *Settings) Wish() Wish {
+	if s.Departing || !s.Fleet.Subscription.Live() {
+		return Wish{}
+	}
+	return Wish{s.Fleet.Subscription, s.Paused}
+}
+
 // Told is what the keepers may have been told of a member's pushes.
 type Told struct {
 	// Earlier is what they had before the subscription that is pending. It stands if they refuse that.
 	Earlier *Subscription `json:"earlier,omitempty"`
-	// Overtaken is one that was still pending then. It is owed again after such a refusal.
-	Overtaken *Subscription `json:"overtaken,omitempty"`
+	// Overtaken is the last that was still pending then, and Older holds those before it. Each refusal has the latest owed again.
+	Overtaken *Subscription   `json:"overtaken,omitempty"`
+	Older     []*Subscription `json:"older,omitempty"`
 	// Marked is true once the member's subscriptions have a push.Mark, which Heir goes into.
 	Marked bool              `json:"marked,omitempty"`
 	Heir   fleet.EndpointSum `json:"heir,omitempty"`
@@ -35,10 +57,9 @@ type Told struct {
 	// SweptAt is when the app ended all the key's subscriptions, and ResumedAt when it ended a pause. Both are serials, or 0 once told.
 	SweptAt   uint64 `json:"swept_at,omitempty"`
 	ResumedAt uint64 `json:"resumed_at,omitempty"`
-	// Muted is true if they are known to hold the pushes back, and MayBeMuted from before they are asked to until they have stopped.
-	Muted      bool `json:"muted,omitempty"`
-	MayBeMuted bool `json:"may_be_muted,omitempty"`
-	// Unsure has them told of the pause or its absence all the same, since the folder may be an old copy.
+	// Muted is true if the last word that they have taken was a pause.
+	Muted bool `json:"muted,omitempty"`
+	// Unsure is true if they may have had another since, or the folder may be an old copy.
 	Unsure bool `json:"unsure,omitempty"`
 	// Unended is true if a leaver has failed to end its subscription.
 	Unended bool `json:"unended,omitempty"`
@@ -56,6 +77,53 @@ func (f *Fleet) Marked() Told {
 	}
 	told.Marked = true
 	return told
+}
+
+// maxOvertaken bounds the pending subscriptions that a member can fall back on.
+const maxOvertaken = 8
+
+// Subscribe makes a subscription the pending one.
+func (f *Fleet) Subscribe(s *Subscription) {
+	if f.Told = f.Marked(); !f.Pending {
+		f.Told.Earlier = f.Subscription
+	} else {
+		line := slices.Concat(f.Told.Older, []*Subscription{f.Told.Overtaken, f.Subscription})
+		line = slices.DeleteFunc(line, func(other *Subscription) bool { return other == nil || other.Equal(s) })
+		if len(line) > maxOvertaken {
+			at := mostAlike(line)
+			line = slices.Delete(line, at, at+1)
+		}
+		f.Told.setOvertaken(line)
+	}
+	f.Subscription, f.Pending = s, true
+}
+
+// FallBack drops the pending subscription, which the keepers have refused, for the one before it.
+func (f *Fleet) FallBack() {
+	if f.Subscription = f.Told.Overtaken; f.Subscription == nil {
+		f.Subscription, f.Pending, f.Told.Earlier = f.Told.Earlier, false, nil
+	}
+	f.Told.setOvertaken(f.Told.Older)
+}
+
+func (t *Told) setOvertaken(line []*Subscription) {
+	if t.Older, t.Overtaken = nil, nil; len(line) > 0 {
+		t.Older, t.Overtaken = line[:len(line)-1], line[len(line)-1]
+	}
+}
+
+// mostAlike returns the index of the subscription whose endpoint begins most like a later one's. Keepers go by the beginning,
+// so they would hardly refuse that one and take this.
+func mostAlike(line []*Subscription) (at int) {
+	longest := 0
+	for i, s := range line {
+		for _, later := range line[i+1:] {
+			for longest < len(s.Endpoint) && strings.HasPrefix(later.Endpoint, s.Endpoint[:longest+1]) {
+				at, longest = i, longest+1
+			}
+		}
+	}
+	return at
 }
 
 // Unit tells the keepers this device from others with its key. It outlasts a restore and a departure.

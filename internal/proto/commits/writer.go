@@ -67,6 +67,8 @@ type Writer struct {
 	sharedUntil mono.Time
 	// settingsErr is why the settings could not be written, until they are.
 	settingsErr error
+	// wish is that of the settings on disk.
+	wish folder.Wish
 	// amended is true if they have changed since the last commit began, and queued while the pipeline lists the writer.
 	amended, queued bool
 	chores          chores
@@ -74,7 +76,7 @@ type Writer struct {
 
 // NewWriter returns the writer of a channel's store and settings.
 func (p *Pipeline) NewWriter(now mono.Time, channel Channel, id wire.ChannelID, s *store.Store, settings *folder.Settings) *Writer {
-	return &Writer{pipeline: p, channel: channel, id: id, store: s, settings: settings, chores: chores{storedAt: now}}
+	return &Writer{pipeline: p, channel: channel, id: id, store: s, settings: settings, wish: settings.Wish(), chores: chores{storedAt: now}}
 }
 
 // Amend changes the settings. The change holds at once and the next commit writes it, so any number of changes cost one write.
@@ -87,6 +89,9 @@ func (w *Writer) Amend(change func(*folder.Settings)) {
 
 // SettingsErr returns why the settings could not be written, until they are.
 func (w *Writer) SettingsErr() error { return w.settingsErr }
+
+// StoredWish returns that of the settings on disk.
+func (w *Writer) StoredWish() folder.Wish { return w.wish }
 
 // RetrySettings has the next commit write them, if the last try has failed.
 func (w *Writer) RetrySettings() { w.amended = w.amended || w.settingsErr != nil }
@@ -164,6 +169,9 @@ func (w *Writer) finish(p *part) {
 	if p.settings != nil {
 		// Steps that were planned meanwhile lack Sent, so they must be planned again.
 		w.settingsErr, w.settings.Sent = p.settingsErr, w.settings.Sent || p.settings.Sent && len(w.chores.settings) == 0
+		if p.settingsErr == nil {
+			w.wish = p.settings.Wish()
+		}
 	} else if p.ofSettings && p.choreErr != nil {
 		w.settingsErr, w.chores.settings = p.choreErr, nil
 	}

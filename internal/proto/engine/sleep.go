@@ -35,7 +35,7 @@ func (n *Node) Asleep() bool { return n.asleep }
 
 // SetPaused takes the channel off the network, or puts it back. The next commit makes that durable.
 func (c *Channel) SetPaused(now mono.Time, paused bool) {
-	c.amend(func(s *Settings) { s.Paused, s.Fleet.Told.Unsure = paused, s.Fleet.Subscription.Live() })
+	c.guest.SetPaused(paused)
 	c.woken = c.woken && !paused
 	c.node.connect(now)
 	c.emit(Event{Kind: StatusChanged})

@@ -188,7 +188,7 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 func (f *Farewells) bid(now mono.Time, w *farewell) {
 	if w.errand == nil {
 		for g := range f.Lists.Guests {
-			if g.channel() == w.Channel && g.wantsPushes() { // it has joined again, and its subscription takes the farewell's place
+			if g.channel() == w.Channel && g.wantsPushes() && g.Subscribed() { // it has joined again, and can offer what takes the farewell's place
 				if !g.config.Settings.Fleet.Pending {
 					f.drop(w.Channel)
 				}

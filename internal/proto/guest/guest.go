@@ -117,6 +117,9 @@ func (g *Guest) stop(e *errand) {
 
 // Deadline returns when one of the three ticks is next due.
 func (g *Guest) Deadline() mono.Time {
+	if g.mustEnd() {
+		return g.member.Now()
+	}
 	due := min(g.owedDeadline(), g.noticeDeadline(), g.askingDeadline())
 	if g.member.Visitor() != nil { // the other two are ticked only then
 		due = min(due, g.subscriptionDeadline(), g.storeKeptAt())
@@ -135,6 +138,7 @@ func (g *Guest) TickErrands() {
 			e.done(err)
 		}
 	}
+	g.tickLeaver()
 	g.tickOwed()
 	g.tickNotice()
 	g.tickAsking()

@@ -15,10 +15,12 @@ import (
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-// The settings say what the keepers should do: push, hold back while the channel is paused, or stop once it is left. They also say
-// what the keepers may have been told. Any difference is owed, across restarts. The member pays whenever the node or the
-// channel is awake, or a call waits for that. A sleeper that is pushed too much will wake and pay. One that is pushed too little
-// will not, so the end of a pause is paid even asleep.
+// The keepers should have the folder.Wish of the settings. Each change of it is stored together with a note that it is owed, and
+// is offered only then, so no restart finds the keepers ahead of the folder. Only an end goes without that, since a full disk must
+// not keep a member from leaving. The note stays until the keepers have taken the latest wish.
+//
+// The member pays whenever the node or the channel is awake, or a call waits for that. A sleeper that is pushed too much will
+// wake and pay. One that is pushed too little will not, so the end of a pause is paid even asleep.
 
 // unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer. It then leaves that to a farewell.
 const unsubscribeWait = time.Minute
@@ -30,8 +32,6 @@ type subscription struct {
 	errand   *visit.Errand
 	withdraw func()
 	callers  []*func(error)
-	// storing is true while an offer waits for the settings to say that it may have been made.
-	storing bool
 	// The keepers have refused the pending one: if barred, for a ban, and if unmarked, because its mark made it too long for them.
 	barred, unmarked bool
 	// crowded is true if they have refused the last one because the key has too many devices.
@@ -82,6 +82,31 @@ func (g *Guest) Restore(s *folder.Subscription) {
 	}
 }
 
+// SetPaused stores a pause or its end. The keepers are owed it even if nothing changes, since the folder may be an old copy.
+func (g *Guest) SetPaused(paused bool) {
+	g.changeWish(func(s *folder.Settings) {
+		told := &s.Fleet.Told
+		if told.Unsure = s.Fleet.Subscription != nil; paused {
+			told.ResumedAt = 0
+		} else if s.Paused && told.Unsure {
+			told.ResumedAt = push.SerialAt(g.member.Wall())
+		}
+		s.Paused = paused
+	})
+}
+
+// changeWish amends the settings. The calls that wait for the keepers fail if the disk keeps the new wish from them.
+func (g *Guest) changeWish(change func(*folder.Settings)) {
+	g.stopOffering()
+	g.config.Writer.Amend(change)
+	wish := g.config.Settings.Wish()
+	g.member.AfterCommit(func(err error) {
+		if err != nil && wish == g.config.Settings.Wish() && !g.mayOffer() {
+			g.endCalls(err)
+		}
+	})
+}
+
 // Subscribed reports whether the keepers may have a subscription of this member.
 func (g *Guest) Subscribed() bool {
 	return g.member.Visitor() != nil && g.config.Settings.Fleet.Subscription != nil
@@ -93,23 +118,15 @@ func (g *Guest) hasSubscribed() bool {
 	return g.config.Settings.Fleet.Subscription.Live() || g.config.Settings.Fleet.Told.Had
 }
 
-func (g *Guest) wantsPushes() bool {
-	return g.config.Settings.Fleet.Subscription.Live() && !g.config.Settings.Departing
-}
+func (g *Guest) wantsPushes() bool { return g.config.Settings.Wish().Target != nil }
 
 func (g *Guest) setSubscription(target push.Target) {
-	g.stopOffering()
-	g.subscription = subscription{offered: g.subscription.offered, callers: g.subscription.callers, storing: g.subscription.storing, doubted: true}
-	owed := g.config.Farewells.hold(g.channel())
-	g.config.Writer.Amend(func(s *folder.Settings) {
-		if s.Fleet.Told = s.Fleet.Marked(); !s.Fleet.Pending {
-			s.Fleet.Told.Earlier = s.Fleet.Subscription
-		} else if was := s.Fleet.Subscription; was != nil && was.Endpoint != target.Endpoint {
-			s.Fleet.Told.Overtaken = was
-		}
+	s, owed := &g.subscription, g.config.Farewells.hold(g.channel())
+	g.changeWish(func(s *folder.Settings) {
+		s.Fleet.Subscribe((*folder.Subscription)(&target))
 		s.Fleet.Told.Heir = cmp.Or(s.Fleet.Told.Heir, owed.Heir)
-		s.Fleet.Subscription, s.Fleet.Pending = (*folder.Subscription)(&target), true
 	})
+	*s = subscription{offered: s.offered, callers: s.callers, doubted: true}
 }
 
 func (g *Guest) stopOffering() {
@@ -123,16 +140,17 @@ func (g *Guest) stopOffering() {
 // owesWord reports whether the keepers may push otherwise than the settings say.
 func (g *Guest) owesWord() bool {
 	s := g.config.Settings
-	return g.Subscribed() && (s.Fleet.Pending || s.Fleet.Told.Unsure || s.Departing || g.resumes() || g.mutes() && !s.Fleet.Told.Muted)
+	return g.Subscribed() && (s.Fleet.Pending || s.Fleet.Told.Unsure || s.Departing || g.resumes() || g.mutes() != s.Fleet.Told.Muted)
 }
 
-// mutes leaves out a pause that the disk has refused, since a restart would forget to end it.
-func (g *Guest) mutes() bool {
-	return g.wantsPushes() && g.config.Settings.Paused && (g.config.Writer.SettingsErr() == nil || g.config.Settings.Fleet.Told.Muted)
-}
+func (g *Guest) mutes() bool { return g.config.Settings.Wish().Muted }
 
-func (g *Guest) resumes() bool {
-	return g.wantsPushes() && !g.config.Settings.Paused && g.config.Settings.Fleet.Told.MayBeMuted
+func (g *Guest) resumes() bool { return g.wantsPushes() && g.config.Settings.Fleet.Told.ResumedAt != 0 }
+
+// mayOffer reports whether the wish is on disk, or is an end.
+func (g *Guest) mayOffer() bool {
+	wish, stored := g.config.Settings.Wish(), g.config.Writer.StoredWish()
+	return wish.Target == nil || wish.Muted == stored.Muted && wish.Target.Equal(stored.Target)
 }
 
 func (g *Guest) expectsAnswer() bool {
@@ -141,7 +159,18 @@ func (g *Guest) expectsAnswer() bool {
 
 func (g *Guest) mustOffer() bool {
 	s, node := &g.subscription, g.config.Farewells
-	return g.owesWord() && !s.storing && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || g.resumes())
+	return g.owesWord() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || g.resumes())
+}
+
+// mustEnd reports whether a leaver's subscription has yet to be replaced by an end, which a join must not undo.
+func (g *Guest) mustEnd() bool {
+	return g.config.Settings.Departing && g.config.Settings.Fleet.Subscription.Live()
+}
+
+func (g *Guest) tickLeaver() {
+	if g.mustEnd() {
+		g.setSubscription(push.Target{})
+	}
 }
 
 // mustPart reports whether a leaver has no subscription to end by itself, and the keepers may have one.
@@ -150,8 +179,7 @@ func (g *Guest) mustPart() bool {
 }
 
 func (g *Guest) subscriptionDeadline() mono.Time {
-	if s := &g.subscription; g.mustOffer() != (s.errand != nil) || s.errand != nil && s.muted != g.mutes() || g.mustPart() ||
-		g.config.Settings.Departing && g.mustOffer() && g.config.Settings.Fleet.Subscription.Live() {
+	if s := &g.subscription; g.mustOffer() != (s.errand != nil) || s.errand != nil && s.muted != g.mutes() || g.mustPart() {
 		return g.member.Now()
 	}
 	return mono.Never
@@ -172,9 +200,7 @@ func (g *Guest) Part() *folder.Farewell {
 // TickSubscription tells the keepers what they are owed.
 func (g *Guest) TickSubscription() {
 	s, stored, leaving := &g.subscription, &g.config.Settings.Fleet, g.config.Settings.Departing
-	if leaving && g.mustOffer() && (!stored.Pending || stored.Subscription.Live()) {
-		g.setSubscription(push.Target{})
-	}
+	g.tickLeaver()
 	if !s.doubted && g.config.Settings.Recovery.Running() && g.wantsPushes() {
 		s.doubted = true
 		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told.Unsure = true })
@@ -202,19 +228,8 @@ func (g *Guest) TickSubscription() {
 func (g *Guest) offerSubscription() {
 	s, stored := &g.subscription, &g.config.Settings.Fleet
 	told := stored.Marked()
-	serial := push.SerialAt(g.member.Wall())
-	if s.muted = g.mutes(); g.resumes() {
-		told.ResumedAt = cmp.Or(told.ResumedAt, serial)
-		serial = told.ResumedAt
-	} else {
-		told.ResumedAt = 0
-	}
-	if told.MayBeMuted, told.Muted = told.MayBeMuted || s.muted, told.Muted && s.muted; told != stored.Told {
-		s.storing = true
-		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told = told })
-		g.config.Writer.After(func(error) { s.storing = false }) // a full disk must not keep the keepers from being told
-		return
-	}
+	serial := cmp.Or(told.ResumedAt, push.SerialAt(g.member.Wall()))
+	s.muted = g.mutes()
 	mark := push.Mark{Unit: g.member.Calls().Unit, Heir: told.Heir, Muted: s.muted}
 	if s.unmarked {
 		mark = push.Mark{}
@@ -273,7 +288,9 @@ func (g *Guest) conclude(err error) {
 		return
 	case refusal == fleet.NotUnderstood && s.offered.Overlong():
 		s.unmarked = true
-		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told.Heir = fleet.SumOf(s.Fleet.Subscription.Endpoint) })
+		g.config.Writer.Amend(func(s *folder.Settings) {
+			s.Fleet.Told.Marked, s.Fleet.Told.Heir = true, fleet.SumOf(s.Fleet.Subscription.Endpoint)
+		})
 		return
 	default:
 		taken := refusal == 0 && !errors.Is(err, g.config.ErrLeft)
@@ -287,9 +304,9 @@ func (g *Guest) conclude(err error) {
 // note stores whether the keepers have taken an offer.
 func (g *Guest) note(taken bool) {
 	stored, told := &g.config.Settings.Fleet, &g.config.Settings.Fleet.Told
-	switch {
+	switch *told = stored.Marked(); {
 	case taken || !stored.Pending: // keepers that refuse a pause know of none
-		if told.Muted, told.MayBeMuted, told.Unended = g.subscription.muted, g.subscription.muted && (taken || told.Muted), false; !stored.Subscription.Live() {
+		if told.Muted, told.Unended = g.subscription.muted, false; !stored.Subscription.Live() {
 			stored.Subscription = nil
 		}
 		if told.Heard, told.Had = true, g.hasSubscribed(); told.Heir == fleet.AnyEndpoint {
@@ -297,13 +314,14 @@ func (g *Guest) note(taken bool) {
 		}
 	case g.config.Settings.Departing:
 		stored.Subscription, told.Unended = nil, true
-	case told.Overtaken != nil:
-		stored.Subscription, told.Overtaken = told.Overtaken, nil
-		return
 	default:
-		stored.Subscription = told.Earlier
+		stored.FallBack()
+		if !stored.Pending {
+			told.SweptAt = 0
+		}
+		return
 	}
-	stored.Pending, told.Earlier, told.Overtaken = false, nil, nil
+	stored.Pending, told.Earlier, told.Overtaken, told.Older = false, nil, nil, nil
 	told.Unsure, told.SweptAt, told.ResumedAt = false, 0, 0
 }
 

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"errors"
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -197,4 +198,49 @@ func TestARefusedEndpointLeavesAPendingOneOwed(t *testing.T) {
 	w.run(10 * time.Second)
 	w.bob.phone.Sleep(w.now)
 	w.expect(w.ann.keep("news"))
+}
+
+func TestAnyNumberOfRefusalsLeavesAPendingEndpointOwed(t *testing.T) {
+	for _, refusals := range []int{2, 30} {
+		w := newPushWorld(t)
+		must(0, w.bob.subscribe("old"))
+		w.bob.subscribeOffline("bob")
+		for i := range refusals {
+			w.bob.subscribeOffline("elsewhere " + strconv.Itoa(i))
+		}
+		w.bob.reopened().phone.cutOff = false
+		w.run(10 * time.Second)
+		w.bob.phone.Sleep(w.now)
+		w.expect(w.ann.keep("news"))
+	}
+}
+
+func TestAFarewellWaitsForNoSubscriptionThatCannotBeOffered(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.throwAway()
+	again := w.bob.phone.join(1)
+	again.subscribeOffline("new")
+	again.pause(true)
+	again.phone.cutOff = false
+	again.phone.Wake(w.now)
+	w.run(30 * time.Second)
+	w.ann.keep("news")
+	w.expect()
+}
+
+func TestAResumeCountsOnlyOnceItIsStored(t *testing.T) {
+	for _, killed := range []bool{true, false} {
+		w := newPushWorld(t)
+		w.bob.pause(true)
+		w.bob.phone.disk.SetFull(true)
+		w.bob.pause(false)
+		if w.bob.phone.disk.SetFull(false); killed {
+			w.bob.phone.start()
+		}
+		w.run(time.Minute)
+		w.ann.keep("news")
+		if w.run(5 * time.Second); w.posts > 0 == killed {
+			t.Errorf("killed: %v, and there are %d posts", killed, w.posts)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,9 @@ type gateway struct {
 	clock     *mono.Time
 }
 
-func (g *gateway) Accepts(target push.Target) bool { return target.Endpoint != "elsewhere" }
+func (g *gateway) Accepts(target push.Target) bool {
+	return !strings.HasPrefix(target.Endpoint, "elsewhere")
+}
 
 func (g *gateway) Post(p push.Push) push.Result {
 	g.posts++

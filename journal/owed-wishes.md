@@ -1,0 +1,18 @@
+# What does a phone owe its keepers?
+
+**The problem.** [Pushes by device](push-devices.md) were followed by eleven fixes for single orders of calls, and three of those bred a further bug.
+The phone worked out its debt from flags that were stored at three times: with the app's call, before the offer, and after it.
+
+**The rule.** The settings give one *wish*: an endpoint or none, muted or not. A change of it is stored in the same write as the note that it is owed, and is offered only after that write.
+The note goes when the keepers take the latest wish. That ended the write before each offer, and the flag `may_be_muted`.
+
+| Option | Verdict |
+| --- | --- |
+| Store nothing of the keepers' state, and tell them at each start | Argued. A paused channel would cost data at every start. |
+| Take back a call that the disk refuses | Argued. Today it takes effect once there is room, so that would lose pushes. |
+| Have an end wait for the disk too | Argued. A subscriber could not leave a channel to make room. |
+| **Offer only what is stored, or an end** | Built. |
+
+`TestKeepersPushAsTheAppHasLastAsked` draws 60 steps: good and refused endpoints, pauses, departures, joins, calls that give up early, full disks, kills, sleep and lost networks.
+It knows from the calls alone where a push must go. All its runs are simulated. The old code fails 12 of 300 seeds, and the new one none of 1,200.
+It also found that a `Leave` with no keepers in sight, and a join before its end, brought the endpoint back. A leaver's subscription now becomes an end at once.
