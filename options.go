@@ -26,7 +26,6 @@ type Options struct {
 	// are stranded. 0 means the default.
 	OutboxLimit int
 	// Asleep and Metered start the node as [Node.Sleep] and [Node.SetMetered] would leave it, before it has sent anything.
-	// Only a [Channel.Resume] that the keepers have yet to hear of makes it call them.
 	Asleep, Metered bool
 	// Key is the node's identity, which a new folder stores. Open fails with [ErrWrongKey] if the folder has
 	// another. Nil means the folder's, or a new one.

@@ -78,7 +78,7 @@ func (n *Node) runSlumber() {
 }
 
 // Sleep says goodbye to the neighbours and goes silent until [Node.Wake]. Send and reading still work.
-// A [Channel.Resume] that the keepers have yet to hear of is still brought to them.
+// A [Channel.Resume] that the keepers have yet to hear of goes on until they have, or the node closes.
 //
 // A restart ends it too. But the next [Open] then stays silent for a second, or until Wake or a Sync, so that a Sleep
 // in that time costs no data. [Options.Asleep] does not depend on time.

@@ -16,3 +16,17 @@ The note goes when the keepers take the latest wish. That ended the write before
 `TestKeepersPushAsTheAppHasLastAsked` draws 60 steps: good and refused endpoints, pauses, departures, joins, calls that give up early, full disks, kills, sleep and lost networks.
 It knows from the calls alone where a push must go. All its runs are simulated. The old code fails 12 of 300 seeds, and the new one none of 1,200.
 It also found that a `Leave` with no keepers in sight, and a join before its end, brought the endpoint back. A leaver's subscription now becomes an end at once.
+
+## Silence against pushes
+
+A phone pauses a channel, goes offline, and is closed. A second does the same, but resumes first. If both are opened asleep and send nothing, keepers see no difference,
+and must push both or neither. So one of four things has to give.
+
+| What gives | Verdict |
+| --- | --- |
+| A paused channel gets no push | It is how an app mutes. |
+| `Resume` succeeds offline | Released apps rely on it. |
+| A node that is opened asleep sends nothing | Built at first. It is a released promise, and no call of the app can avoid the breach. |
+| **Pushes are back as soon as the network is** | They come back at the next wake, with what was missed in the last hour, or at the `Subscribe` that apps make at each start. |
+
+Within one run the same conflict is settled the other way. A `Resume` is the app's own call, and goes on although the node sleeps.

@@ -20,7 +20,7 @@ import (
 // not keep a member from leaving. The note stays until the keepers have taken the latest wish.
 //
 // The member pays whenever the node or the channel is awake, or a call waits for that. A sleeper that is pushed too much will
-// wake and pay. One that is pushed too little will not, so the end of a pause is paid even asleep.
+// wake and pay. One that is pushed too little will not, so a call that ends a pause goes on even asleep, until the node closes.
 
 // unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer. It then leaves that to a farewell.
 const unsubscribeWait = time.Minute
@@ -40,6 +40,8 @@ type subscription struct {
 	sweeping bool
 	// doubted is true once a folder that is recovering has ceased to trust what it has stored of their state.
 	doubted bool
+	// urgent is true once the app has ended a pause in this run. A node that is opened asleep must send nothing.
+	urgent bool
 	// insists is true once it has repeated its subscription in order to end a pause.
 	insists bool
 	// unsubscribeBy is when a leaver gives up, or 0.
@@ -84,6 +86,7 @@ func (g *Guest) Restore(s *folder.Subscription) {
 
 // SetPaused stores a pause or its end. The keepers are owed it even if nothing changes, since the folder may be an old copy.
 func (g *Guest) SetPaused(paused bool) {
+	g.subscription.urgent = !paused
 	g.changeWish(func(s *folder.Settings) {
 		told := &s.Fleet.Told
 		if told.Unsure = s.Fleet.Subscription != nil; paused {
@@ -126,7 +129,7 @@ func (g *Guest) setSubscription(target push.Target) {
 		s.Fleet.Subscribe((*folder.Subscription)(&target))
 		s.Fleet.Told.Heir = cmp.Or(s.Fleet.Told.Heir, owed.Heir)
 	})
-	*s = subscription{offered: s.offered, callers: s.callers, doubted: true}
+	*s = subscription{offered: s.offered, callers: s.callers, urgent: s.urgent, doubted: true}
 }
 
 func (g *Guest) stopOffering() {
@@ -159,7 +162,7 @@ func (g *Guest) expectsAnswer() bool {
 
 func (g *Guest) mustOffer() bool {
 	s, node := &g.subscription, g.config.Farewells
-	return g.owesWord() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || g.resumes())
+	return g.owesWord() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || s.urgent && g.resumes())
 }
 
 // mustEnd reports whether a leaver's subscription has yet to be replaced by an end, which a join must not undo.

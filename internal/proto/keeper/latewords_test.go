@@ -244,3 +244,15 @@ func TestAResumeCountsOnlyOnceItIsStored(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsOpenedAsleepSendsNoResume(t *testing.T) {
+	w := newPushWorld(t)
+	w.bob.pause(true)
+	w.bob.phone.cutOff = true
+	w.bob.pause(false)
+	w.bob.reopened().phone.Sleep(w.now)
+	w.bob.phone.cutOff, w.hold = false, func(p packet) bool { return p.from == w.bob.phone.addr }
+	if w.run(time.Minute); len(w.held) > 0 {
+		t.Errorf("it has sent %d packets", len(w.held))
+	}
+}
