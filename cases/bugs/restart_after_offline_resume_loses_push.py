@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Bob resumes a channel while he is offline. Ann writes. His app is closed, and opened asleep with the network back.
-Right (P1): her message, which came after the Resume, is pushed. With `control` the app is not closed."""
+"""Bob resumes a channel while he is offline. Ann writes. His app is closed, and opened asleep with the network back. Later it wakes once, and reads nothing.
+Right (V8, P1): it sends nothing until then, and her message, which came after the Resume, is pushed. With `control` the app is not closed."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -28,7 +28,13 @@ def case(net):
     if not CONTROL:
         bob.flags += ("--asleep",)
         bob.proc.terminate(), bob.proc.wait(), bob.start()
+    sent = lambda: int(open(f"/proc/{bob.proc.pid}/net/snmp").read().split("Udp: ")[2].split()[3])
+    before = sent()
     net.heal("out")
+    if not CONTROL:
+        if sleep(20) or sent() > before:
+            return False, f"opened asleep, it sent {sent() - before} datagrams"
+        bob.ok("POST", "/wake"), sleep(1), bob.ok("POST", "/v1/node/sleep")
     return (got := bool(until(lambda: gateway.taken("bob"), 40))), f"pushed: {got}"
 
 launch(case, 170)

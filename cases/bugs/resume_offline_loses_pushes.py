@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Bob unmutes a channel while his sleeping node is offline for 12 s. Resume succeeds. Right (P1): later messages are pushed.
-With `restart` the app closes just after Resume, and is opened asleep with the network back. With `control` he is online."""
+With `restart` the app closes just after Resume, is opened asleep with the network back, and wakes once. With `control` he is online."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -30,6 +30,7 @@ def case(net):
     if "restart" in sys.argv:
         bob.flags += ("--asleep",)
         bob.proc.terminate(), bob.proc.wait(), net.heal("out"), bob.start()
+        bob.ok("POST", "/wake"), sleep(1), bob.ok("POST", "/v1/node/sleep")
     else:
         sleep(12), net.heal("out")
     sleep(3)

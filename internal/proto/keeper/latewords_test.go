@@ -61,8 +61,12 @@ func TestAResumeCountsFromItsCallAcrossARestart(t *testing.T) {
 	w.bob.pause(false)
 	id := w.ann.keep("news")
 	w.run(5 * time.Minute)
-	w.bob.reopened().phone.Sleep(w.now)
-	w.bob.phone.cutOff = false
+	bob := w.bob.reopened()
+	bob.phone.Sleep(w.now)
+	bob.phone.cutOff = false
+	bob.Wake(w.now)
+	w.run(200 * time.Millisecond)
+	bob.phone.Sleep(w.now)
 	w.expect(id)
 }
 
