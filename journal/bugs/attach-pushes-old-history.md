@@ -5,4 +5,4 @@
 - **Cause.** Age goes by arrival at a keeper. An author's date cannot stand in, since a message may be written offline.
 - **Fix.** A first subscription names the device's heads. A message that is no higher waits until the keeper has those, and is not pushed if the keeper has nothing else.
 - **Test.** `TestAnAttachPushesNoOldHistory`. Its script showed the two pushes before the fix.
-- **Cost.** Such a push may wait 20 s. History that takes longer to copy is still pushed. So is any if the pushing keeper has the subscription only from a sibling, since the heads are not in the row: `attach_still_pushes_known_history` is open.
+- **Cost.** Such a push may wait 20 s. History that takes longer to copy is still pushed.

@@ -16,7 +16,7 @@ func (p *Pusher) Items() ([]uint64, func(int) []byte) {
 	for i, row := range p.table.rows {
 		hashes[i] = row.hash
 	}
-	return hashes, func(i int) []byte { return p.table.rows[i].Append(nil) }
+	return hashes, func(i int) []byte { return p.table.rows[i].appendCopy(nil) }
 }
 
 // Storing is that of an annex.Part.
@@ -24,9 +24,16 @@ func (p *Pusher) Storing() bool { return p.writing || len(p.unsaved) > 0 }
 
 // TakeRows merges and stores a sibling's rows.
 func (p *Pusher) TakeRows(now mono.Time, rows []byte) {
+	var last Subscription
 	for r, wall := wire.NewReader(rows), p.channel.Wall(); r.Len() > 0; {
-		if s := readSubscription(&r); r.Err() == nil && !s.expired(wall) && len(p.table.rows) < 2*maxSubscribers {
-			p.take(now, s, maxSkew)
+		switch s := readSubscription(&r); {
+		case r.Err() != nil:
+		case s.Serial == 0:
+			p.takeKnown(now, wordOf(last), []byte(s.Endpoint))
+		default:
+			if last = s; !s.expired(wall) && len(p.table.rows) < 2*maxSubscribers {
+				p.take(now, s, maxSkew)
+			}
 		}
 	}
 	p.save()

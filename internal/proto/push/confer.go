@@ -323,7 +323,7 @@ func (p *Pusher) differingRows(r *wire.Reader) []byte {
 	var rows []byte
 	for own := p.table.digests(of); next < len(p.table.rows) && len(rows) < rowBytes; next++ {
 		if row := p.table.rows[next]; own[bucketOf(row.Device)] != theirs[bucketOf(row.Device)] && (of == allRows || row.hash == p.table.latest(row.Device)) {
-			rows = row.Append(rows)
+			rows = row.appendCopy(rows)
 		}
 	}
 	return append(binary.AppendUvarint(nil, uint64(next%max(1, len(p.table.rows)))), rows...)

@@ -24,6 +24,30 @@ type known struct {
 	until mono.Time
 }
 
+// learnKnown takes the heads of a row's first subscription. Later words name none.
+func (row *subscriber) learnKnown(now mono.Time, heads []wire.ID) {
+	if len(heads) > 0 && !slices.Equal(heads, row.known.heads) {
+		row.known = known{heads, now.Add(knownWait)}
+	}
+}
+
+// appendCopy appends a row for a sibling. Its heads follow as the endpoint of a row with the serial 0, which keepers
+// that do not know of that drop as expired.
+func (row *subscriber) appendCopy(b []byte) []byte {
+	if b = row.Append(b); len(row.known.heads) == 0 || !row.live() {
+		return b
+	}
+	return Subscription{Device: row.Device, Target: Target{Endpoint: string(wire.AppendIDs(nil, row.known.heads))}}.Append(b)
+}
+
+// takeKnown takes the heads that follow a sibling's row, unless that is out of date.
+func (p *Pusher) takeKnown(now mono.Time, of word, encoded []byte) {
+	r := wire.NewReader(encoded)
+	if row, heads := p.table.find(of.Device, of.Unit), r.IDs(nil, MaxKnown); row != nil && row.hash == of.hash && r.Err() == nil {
+		row.learnKnown(now, heads)
+	}
+}
+
 // holdsBack reports whether a subscriber may have a notice's message. It has then been put back, or owed nothing.
 func (p *Pusher) holdsBack(now mono.Time, row *subscriber, n *notice) bool {
 	heads := row.known.heads

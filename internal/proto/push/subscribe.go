@@ -101,7 +101,7 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 		p.retire(now, row)
 	default:
 		p.take(now, row.Subscription, 0)
-		p.table.find(row.Device, row.Unit).known = known{row.known.heads, now.Add(knownWait)}
+		p.table.find(row.Device, row.Unit).learnKnown(now, row.known.heads)
 	}
 	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(refusal, 0) })
 	p.save()
