@@ -29,7 +29,9 @@ for that wish end. A holder lends from the top down, and the borrower is served 
 - Links are made as before. Loans only add a way, and older nodes ignore them.
 - A keeper checks hashes and no signatures. A member that lends a forged copy spoils the loan for an hour, and nothing else.
 
-We first dropped the oldest loans when memory was full. Those are the top of the branch, so the wish no longer led to the rest, and 5.6 MB never arrived. A dropped loan now leaves its cites behind.
+We first dropped the oldest loans when memory was full. Those are the top of the branch, so the wish no longer led to the rest, and 5.6 MB never arrived. A dropped loan then left its cites behind.
+
+Lending from the top proved wrong, and [was replaced](loans-from-the-bottom.md).
 
 ## Two changes to the simulator
 
@@ -38,7 +40,6 @@ We first dropped the oldest loans when memory was full. Those are the top of the
 
 ## What is left
 
-- A branch of over about 18,000 bundles overruns a desk even with its cites alone, and takes links. A tester found that its holder uploaded without end, so the desk now stops asking.
 - A loan gives no receipt. Under a full quota, a confirmation takes one moment in which the author and a holder are linked.
 - A recovery that does not know its last message compares with each known member over a link. Keepers summon them, but the two must be awake together once.
   Keepers could vouch for a member that has visited since, if visits carried its ID and its roll. That is not built.

@@ -1,7 +1,8 @@
-# Loans misbehave near their limit (open)
+# Loans misbehaved near their limit
 
 - **Found by** a model acting as tester, after 54205fb3 (`cases/bugs/lender_uploads_just_under_overrun.py`).
 - **How it showed** (real). With 18,000 expired lines wished for, an idle holder uploaded 75-81 MB in 40 s. After 22,000, nothing more was lent (`overrun_desk_lends_nothing_more`), and a photo that came in parts was not kept (`overrun_desk_drops_parts`).
-- **Cause.** By the code, a keeper asks again for the bundles that it has emptied to make room, and keeps [loans](../loans.md) that no wish needs.
-- **Fix.** Not tried.
-- **Test.** The case, which is expected to fail.
+- **Cause.** A branch was lent from its top, so the keeper had to hold the cites of all of it. It asked again for what it had emptied to make room, kept loans that no wish needed, and held parts among them.
+- **Fix.** [Loans begin at the bottom](../loans-from-the-bottom.md), and parts have their own room.
+- **Test.** `TestLendingEndsWhileTheBorrowerStaysAway`, `TestABranchOfAnyLengthIsLentOnce` and `TestLoansDoNotCrowdOutThePartsOfADeposit`, all seen to fail before.
+- **Cost.** Beside 64 MB of loans, a keeper may hold 32 MB of their parts, and 32 MB of deposits' parts. The loan call has a new number, so phones and keepers from before this change do not lend to or borrow from later ones.

@@ -1,7 +1,8 @@
-# A holder that sleeps after each Sync never lends a long message (open)
+# A holder that slept after each Sync never lent a long message
 
 - **Found by** a model acting as tester, after 330eb025 (`cases/bugs/sync_ends_before_photo_is_lent.py`).
 - **How it showed** (real). On 384 kbit/s, none of six expired photos had moved after ten wakes.
-- **Cause.** By the code, `Sync` waits only 1 s for [loans](../loans.md), which do not travel in parts.
-- **Fix.** Not tried.
-- **Test.** The case, which is expected to fail.
+- **Cause.** `Sync` waited only 1 s for loans, which did not travel in parts.
+- **Fix.** They do, both ways, and a `Sync` that has time left waits while they move. See [the rule](../loans-from-the-bottom.md). The six photos take two wakes (real, one run).
+- **Test.** `TestPhotosAreLentAndBorrowedInPartsOnThinLines`, seen to fail before.
+- **Cost.** A lender's `Sync` takes up to 4 s. A borrower writes its settings for each part.

@@ -6,36 +6,51 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 )
 
-// This file has the visitor's side of loans. It deals with each keeper apart, and begins each wake with small pages.
+// This file has a visitor's loan calls. It tells all three keepers its wish, but moves bundles with one at a time, in pages that suit its line.
 
 // landmarksAt is how many of its bundles of one height a visitor names to show what it has.
 const landmarksAt = 2
 
-// dealWait is how long a look waits for loans, which mostly serve others.
-const dealWait = time.Second
+// Loans mostly serve others. So a look waits only dealWait for them, and a Sync that has time left up to longestDeal.
+const dealWait, longestDeal = time.Second, 4 * time.Second
 
 // dealing is the state of that with one keeper, since its last answer to a look.
 type dealing struct {
 	call *session.Call // or nil
-	// due is true if there is reason for a call, even if the member lacks and offers nothing new.
-	due bool
-	// since is when the first began, and slip is the last.
-	since mono.Time
-	slip  loanSlip
-	// wanted, offered and next are from the last answer, and given holds what the member has lent for it.
-	wanted, offered, next, given []wire.ID
-	// lends and borrows are the sizes of the next pages, or 0 for the smallest.
-	lends, borrows int
-	// long is true if the last call has lent a long bundle.
-	long bool
+	// moves is true if that call takes the turn to move bundles, and taking while those of its answer are verified.
+	moves, taking bool
+	// due is true if there is reason for a call, even if the member has nothing new to say. Refused ends all calls.
+	due, refused bool
+	// said and heard are the last slip and answer. Settled holds what that slip told of the tips.
+	said    loanSlip
+	heard   loanAnswer
+	settled []wire.ID
+	// from is where its tray goes on.
+	from wire.ID
+	// holds is what the member can lend of what is wanted, and sought is true once the keeper has no further order for it.
+	holds  []wire.ID
+	sought bool
 }
 
-type borrowing struct{ dealings [fleet.Seats]dealing }
+type borrowing struct {
+	dealings [fleet.Seats]dealing
+	// tips holds the last bundles that it has borrowed, and under what those wait for.
+	tips, under []wire.ID
+	lending     *lending // or nil
+	// served holds those to whom it has lent, at any keeper.
+	served []borrower
+	// lends and borrows are the sizes of the next pages, or 0 for the smallest.
+	lends, borrows int
+	// dealtAt is when the first call began. Deal is true while it is at work, and lingers for up to longestDeal of that.
+	dealtAt       mono.Time
+	deal, lingers bool
+}
 
 func (v *Visitor) stopBorrowing() {
 	for _, d := range v.dealings {
@@ -46,98 +61,223 @@ func (v *Visitor) stopBorrowing() {
 
 // heardOfLoans follows a keeper's answer to a look.
 func (v *Visitor) heardOfLoans(seat int, notice bool) {
-	if d := &v.dealings[seat]; d.call == nil && !d.due {
-		*d = dealing{due: notice}
+	if !v.deal {
+		v.served, v.dealtAt = nil, 0
+	}
+	if d := &v.dealings[seat]; v.deal || d.call != nil {
+		d.due = d.due || notice && d.call == nil
+	} else {
+		*d = dealing{due: d.due || notice}
 	}
 }
 
-// deals reports whether a look should wait for a loan call.
-func (v *Visitor) deals(now mono.Time) bool {
-	for seat, d := range v.dealings {
-		if until := cmp.Or(d.since, now).Add(dealWait); (d.call != nil || d.due) && !v.failing(seat) && now < until {
-			v.tickBy(until)
-			return true
-		}
+// deals reports whether a look should wait for loans.
+func (v *Visitor) deals(now mono.Time) bool { return v.dealsWithin(now, dealWait) }
+
+func (v *Visitor) dealsWithin(now mono.Time, limit time.Duration) bool {
+	until := v.dealtAt.Add(limit)
+	if v.deal && now < until {
+		v.tickBy(until)
 	}
-	return false
+	return v.deal && now < until
 }
+
+// Deals reports whether a Sync that has time left should wait for loans.
+func (v *Visitor) Deals() bool { return v != nil && v.lingers }
 
 func (v *Visitor) tickLoans(now mono.Time) {
+	if l := v.lending; l != nil && v.failing(l.seat) {
+		v.lending = nil
+	} else if l != nil && !l.walked {
+		v.walk(l)
+		v.tickBy(now.Add(time.Millisecond))
+	}
+	named := v.lacks()
+	v.deal = v.lending != nil
 	for seat := range v.dealings {
 		d := &v.dealings[seat]
-		if d.call != nil {
-			continue
+		if d.call == nil && !d.taking && !d.refused {
+			v.dealWith(now, seat, named)
 		}
-		var s loanSlip
-		var unkept []wire.ID
-		if v.member.Fetches() {
-			unkept = slices.DeleteFunc(slices.Concat(d.offered, v.summonses[seat].Unkept), func(id wire.ID) bool { return id.Height < v.member.FetchFrom() })
-		}
-		s.named = highest(slices.DeleteFunc(append(unkept, v.denied...), v.has))
-		if v.deposit != nil && v.deposit.voters[seat].refusal == fleet.Full {
-			s.offered = highest(slices.DeleteFunc(slices.Clone(v.member.Heads()), func(id wire.ID) bool { return !v.member.OnDisk(id) }))
-		}
-		lacksMore := slices.ContainsFunc(s.named, func(id wire.ID) bool { return !among(d.slip.named, id) })
-		if d.due || lacksMore || len(s.offered) > 0 && len(d.slip.offered) == 0 {
-			v.askLoans(now, seat, s)
-		}
+		v.deal = v.deal || d.taking || d.call != nil && !v.failing(seat)
 	}
+	if v.deal {
+		v.dealtAt = cmp.Or(v.dealtAt, now)
+		v.tickBy(now.Add(checkEvery))
+	}
+	v.lingers = v.dealsWithin(now, longestDeal)
 }
 
-func (v *Visitor) askLoans(now mono.Time, seat int, s loanSlip) {
-	d := &v.dealings[seat]
-	if s.from, s.bytes = (wire.ID{Height: 1}), max(d.borrows, smallestPage); len(d.next) > 0 {
-		s.from = d.next[0]
+// lacks returns what the member wishes for.
+func (v *Visitor) lacks() []wire.ID {
+	var unkept []wire.ID
+	for seat, d := range v.dealings {
+		unkept = slices.Concat(unkept, d.heard.offered, v.summonses[seat].Unkept)
 	}
-	if len(s.named) > 0 {
-		settled := slices.DeleteFunc(slices.Clone(d.wanted), func(id wire.ID) bool { return !v.member.OnDisk(id) })
-		s.has, s.floor = highest(v.member.Heads(), v.landmarks(), settled), v.member.FetchFrom()
+	// During a pass, a lender would be asked for all that the pass has yet to bring.
+	if len(unkept) > 0 && (!v.member.Fetches() || v.Pulling()) {
+		unkept = nil
 	}
-	lent := v.loanFor(d)
-	d.long = slices.ContainsFunc(lent.bundles, func(b *wire.Bundle) bool { return len(b.Raw) > longBundle })
-	for i, other := range v.dealings {
-		if d.long && other.long && other.call != nil && !v.failing(i) { // on a shared line, neither might arrive
-			return
+	unkept = slices.DeleteFunc(append(unkept, v.under...), func(id wire.ID) bool { return id.Height < v.member.FetchFrom() })
+	if named := slices.DeleteFunc(append(unkept, v.denied...), v.has); len(named) > 0 {
+		return highest(named)
+	}
+	return nil
+}
+
+// hasTurn reports whether no bundles are on their way to or from a keeper that answers.
+func (v *Visitor) hasTurn() bool {
+	for seat := range v.dealings {
+		if d := &v.dealings[seat]; d.moves && (d.taking || d.call != nil && !v.failing(seat)) {
+			return false
 		}
 	}
-	d.slip, d.due, d.since, d.given = s, false, cmp.Or(d.since, now), d.wanted
-	d.call = v.ask(now, seat, kindLoan, appendBundles(s.append(nil), lent.bundles), func(_ mono.Time, st standing, rest *wire.Reader) {
-		wanted, offered, raws, next := rest.IDs(nil, maxLoanIDs), rest.IDs(nil, maxLoanIDs), readBundles(rest), rest.IDs(nil, 1)
-		if d.call = nil; st.refusal != 0 || rest.Err() != nil {
-			return
+	return true
+}
+
+// dealWith makes the next call to a keeper, if there is reason for one.
+func (v *Visitor) dealWith(now mono.Time, seat int, named []wire.ID) {
+	d, l, turn := &v.dealings[seat], v.lending, v.hasTurn()
+	s := loanSlip{unit: uint32(v.Unit), wish: wish{named: named}}
+	if v.deposit != nil && v.deposit.voters[seat].refusal == fleet.Full {
+		s.offered = highest(those(v.member.Heads(), v.member.OnDisk))
+	}
+	lacksMore := slices.ContainsFunc(named, func(id wire.ID) bool { return !among(d.said.named, id) })
+	if lacksMore && len(d.heard.next) == 0 {
+		d.from, s.bytes = wire.ID{}, smallestPage
+	}
+	settled := those(slices.Concat(v.tips, d.said.named), v.member.Settled)
+	switch {
+	case turn && len(d.heard.next) > 0 && len(named) > 0:
+		_, had := v.borrowedPart(seat, d.from)
+		s.bytes, s.begun = max(v.borrows, longBundle), bookmark{d.from, len(had)}
+	case turn && l != nil && l.seat == seat && l.walked:
+		s.to, s.load = l.by, v.nextLoad(l, max(v.lends, longBundle), d.heard.begun)
+		if s.seeks = len(l.plan) == 0; s.seeks {
+			v.endLending()
 		}
-		if d.wanted, d.offered, d.next = wanted, offered, next; len(next) > 0 {
-			d.borrows = min(4*s.bytes, pageBytes)
+	case turn && l == nil && len(d.holds) > 0 && !d.sought:
+		s.seeks = true
+	case d.due:
+		s.seeks = true
+	case lacksMore, len(s.offered) > 0 && len(d.said.offered) == 0:
+	case turn && len(d.said.named) > 0 && slices.ContainsFunc(settled, func(id wire.ID) bool { return !slices.Contains(d.settled, id) }): // that frees their room
+	default:
+		return
+	}
+	if len(named) > 0 {
+		s.has, s.floor = highest(v.member.Heads(), v.landmarks(named[0].Height), those(v.tips, v.member.OnDisk)), v.member.FetchFrom()
+	}
+	if s.seeks = s.seeks && len(v.served) < maxWishes; s.seeks {
+		s.served = v.served
+	} else if len(v.served) >= maxWishes {
+		d.sought = true
+	}
+	s.from, s.holds = d.from, highest(d.holds, those(d.said.named, v.member.Settled))
+	d.said, d.settled, d.due, d.moves = s, settled, false, s.bytes >= longBundle || s.to != 0 || s.seeks && len(d.holds) > 0
+	d.said.load = load{}
+	d.call = v.ask(now, seat, kindLoan, s.append(nil), func(then mono.Time, st standing, rest *wire.Reader) {
+		a := readLoanAnswer(rest)
+		if d.call, d.refused = nil, st.refusal != 0 || rest.Err() != nil; d.refused {
+			a = loanAnswer{}
 		}
-		d.lends = max(d.lends, min(4*lent.bytes, v.uploadBytes()))
-		d.due = len(next) > 0 || slices.ContainsFunc(wanted, func(id wire.ID) bool { return !among(d.given, id) && v.lendable(id) != nil })
-		v.member.Take(v.keepers[seat].Key, raws, v.Changed)
+		v.lends, v.borrows = v.paced(v.lends, s.size(), then.Sub(now)), v.paced(v.borrows, a.size(), then.Sub(now))
+		v.heardOrder(seat, a)
+		v.takeBorrowed(seat, a)
+		d.heard = loanAnswer{offered: a.offered, next: a.next, begun: a.begun}
 	})
 }
 
-// lendable returns nil for what the member has not delivered, so that a half-sent message holds up nobody else.
-func (v *Visitor) lendable(id wire.ID) *wire.Bundle {
-	if !v.member.OnDisk(id) {
-		return nil
+// paced returns the size of the next page, after one of so many bytes.
+func (v *Visitor) paced(size, bytes int, took time.Duration) int {
+	suits := bytes * int((slowPage/2+v.Sessions.Trip())/time.Millisecond) / int(took/time.Millisecond+1)
+	if suits < bytes {
+		return suits
 	}
-	return v.member.Bundle(id)
+	return max(size, min(suits, 4*bytes, pageBytes))
 }
 
-// loanFor returns a page of what a keeper wants and of its ancestors, each after a bundle that cites it.
-func (v *Visitor) loanFor(d *dealing) page {
-	p := page{limit: max(d.lends, smallestPage)}
-	for queue := slices.Clone(d.wanted); len(queue) > 0 && !p.full(); queue = queue[1:] {
-		if b := v.lendable(queue[0]); p.add(b) {
-			queue = append(queue, b.Parents...)
+func (v *Visitor) endLending() { v.served, v.lending = append(v.served, v.lending.by), nil }
+
+func (v *Visitor) heardOrder(seat int, a loanAnswer) {
+	d := &v.dealings[seat]
+	d.holds = those(a.wanted, v.canLend)
+	if l := v.lending; l != nil && l.seat == seat && (d.refused || d.said.to != 0 && !a.more) {
+		v.endLending()
+	}
+	if !d.said.seeks {
+		return
+	}
+	serves := !slices.Contains(v.served, a.order.by) && slices.ContainsFunc(a.order.named, v.canLend)
+	if serves && v.lending == nil {
+		v.lending = v.beginLending(seat, a.order)
+	} else if !serves && len(d.said.holds) > 0 && a.order.by != 0 { // it has trimmed them since
+		v.served = append(v.served, a.order.by)
+	}
+	d.sought = !a.further && (!serves || v.lending.by == a.order.by)
+}
+
+// borrowedPart returns what the member has stored of a long bundle, and in which place. Each keeper has one, since their trays may differ.
+func (v *Visitor) borrowedPart(seat int, id wire.ID) (place int, had []byte) {
+	for place, stored := range v.member.Thin().Loans {
+		if stored.ID == id {
+			return place, stored.Start()
 		}
 	}
-	return p
+	return seat, nil
 }
 
-// landmarks returns bundles at doubling distances under the top of the log. A keeper may know those where it does not know the heads.
-func (v *Visitor) landmarks() (ids []wire.ID) {
-	for top, back := v.member.Top(), uint64(2); back < top; back *= 2 {
-		ids = append(ids, v.member.List(wire.ID{Height: top - back}, top, make([]wire.ID, 0, landmarksAt))...)
+func (v *Visitor) takeBorrowed(seat int, a loanAnswer) {
+	d := &v.dealings[seat]
+	if len(a.next) > 0 {
+		d.from = a.next[0]
+	}
+	if next := a.part; next.length > 0 {
+		var stored folder.Part
+		place, had := v.borrowedPart(seat, next.id)
+		if had = next.after(had); len(had) == next.length {
+			a.raws = [][]byte{had}
+		} else {
+			stored = folder.PartOf(next.id, had)
+		}
+		v.noteThin(func(t *folder.Thin) { t.Loans[place] = stored })
+	}
+	var cites []wire.ID
+	for _, raw := range a.raws {
+		if b, err := wire.Parse(v.channel, raw); err == nil {
+			v.noteTip(b.ID, b.Covers)
+			cites, d.from = append(cites, b.Cites...), b.ID.Next()
+		} else {
+			d.refused = true
+		}
+	}
+	if len(a.raws) == 0 {
+		if len(a.next) > 0 && v.has(d.from) { // another keeper has sent it
+			v.noteTip(d.from, func(wire.ID) bool { return false })
+			d.from = d.from.Next()
+		}
+		return
+	}
+	d.taking = true
+	v.member.Take(v.keepers[seat].Key, a.raws, func(now mono.Time) {
+		gaps := v.member.Gaps()
+		d.taking, v.under = false, highest(those(append(cites, v.under...), func(id wire.ID) bool { return among(gaps, id) }))
+		v.Changed(now)
+	})
+}
+
+// noteTip takes a borrowed bundle. A tip that is on disk stays until one that follows it is.
+func (v *Visitor) noteTip(id wire.ID, follows func(wire.ID) bool) {
+	stored := v.member.OnDisk(id)
+	v.tips = highest(slices.DeleteFunc(v.tips, func(tip wire.ID) bool { return follows(tip) && (stored || !v.member.OnDisk(tip)) }), []wire.ID{id})
+}
+
+// landmarks returns bundles at doubling distances under the top of the log, and under a height. A lender may know those where it does not know the heads.
+func (v *Visitor) landmarks(height uint64) (ids []wire.ID) {
+	for _, top := range slices.Compact([]uint64{v.member.Top(), min(v.member.Top(), height+1)}) {
+		for back := uint64(2); back < top; back *= 2 {
+			ids = append(ids, v.member.List(wire.ID{Height: top - back}, top, make([]wire.ID, 0, landmarksAt))...)
+		}
 	}
 	return ids
 }

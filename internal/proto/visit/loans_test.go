@@ -1,7 +1,6 @@
 package visit
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -66,18 +65,6 @@ func TestARevokedAccountGetsNoLoans(t *testing.T) {
 	}
 	if len(bob.log) > 0 {
 		t.Errorf("Bob has got %d messages", len(bob.log))
-	}
-}
-
-func TestAKeeperBoundsTheLoansOfAllItsDesks(t *testing.T) {
-	var a Allowance
-	desks, raw := make([]loans, 100), make([]byte, 1<<20)
-	for i := range desks {
-		desks[i].add(&wire.Bundle{Contents: &wire.Contents{}, Raw: raw})
-		a.charge(&desks[i])
-	}
-	if first := slices.IndexFunc(desks, func(l loans) bool { return l.bytes > len(raw) }); len(desks)-first != keeperLoans>>20-1 {
-		t.Errorf("the last %d desks hold a megabyte each", len(desks)-first)
 	}
 }
 

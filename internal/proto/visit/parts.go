@@ -1,7 +1,6 @@
 package visit
 
 import (
-	"encoding/base64"
 	"encoding/binary"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 )
 
 // On a thin line, one bundle may take longer than any wake. It then travels in parts. A visitor stores those that it has fetched,
-// and a keeper holds those of a deposit with its loans.
+// and a keeper holds those of a deposit in memory.
 
 // longBundle is over how many bytes a bundle does so, and the size of a part.
 const longBundle = 6 << 10
@@ -42,9 +41,12 @@ func readPart(r *wire.Reader) part {
 	return p
 }
 
+// ends reports whether p is the last of its bundle.
+func (p part) ends() bool { return p.length > 0 && p.offset+len(p.bytes) == p.length }
+
 // after returns the bytes so far with those of p, if it follows them.
 func (p part) after(had []byte) []byte {
-	if len(had) > p.length { // it has been redacted since
+	if len(had) >= p.length { // it has been redacted since
 		had = nil
 	}
 	if p.offset != len(had) {
@@ -56,8 +58,7 @@ func (p part) after(had []byte) []byte {
 // storedPart returns the start of a bundle that the member has fetched.
 func (v *Visitor) storedPart() (wire.ID, []byte) {
 	stored := v.member.Thin().Part
-	had, _ := base64.StdEncoding.DecodeString(stored.Bytes) // the whole is verified
-	return stored.ID, had
+	return stored.ID, stored.Start()
 }
 
 // takePart takes an answer to a fetch that holds one.
@@ -72,7 +73,7 @@ func (v *Visitor) takePart(now mono.Time, p *pull, next part) {
 	v.density = max(v.density, float64(next.length))
 	var stored folder.Part
 	if had = next.after(had); len(had) < next.length {
-		stored = folder.Part{ID: next.id, Bytes: base64.StdEncoding.EncodeToString(had)}
+		stored = folder.PartOf(next.id, had)
 		v.endPull(p, span{next.id, p.below})
 	} else {
 		rest := []span{{next.id.Next(), p.below}}
@@ -148,19 +149,13 @@ func (d *Desk) takePart(now mono.Time, request session.Request, r *wire.Reader) 
 	if refusal := d.shelf.RefusesDeposit(); refusal != 0 {
 		return refusal
 	}
-	place := next.id // which no other visitor's parts can spoil
-	for i := range place.Hash {
-		place.Hash[i] ^= from[i]
-	}
-	switch had := next.after(d.loans.lent[place].raw); {
-	case d.shelf.Holds(next.id):
+	if d.shelf.Holds(next.id) {
 		answer(next.length)
-	case len(had) == next.length:
-		d.loans.remove(place)
+	} else if had := d.keeper.Allowance().depositedParts.take(now, d.channel, from, next); len(had) == next.length {
 		d.shelf.TakeDeposit(from, [][]byte{had}, false, func(mono.Time, bool) { answer(next.length) })
-	default:
-		d.loans.put(place, loan{raw: had})
-		d.chargeLoans(now)
+	} else {
+		d.expireLoans(now)
+		d.shelf.Touch()
 		answer(len(had))
 	}
 	return 0

@@ -35,8 +35,9 @@ type Allowance struct {
 	bucket flow.Bucket
 	// Until lateUntil, its packets have lately waited for its socket or its processor.
 	lateUntil mono.Time
-	// lenders holds the loans of the desks that have any, the latest last.
-	lenders []*loans
+	// pools holds the loans of the desks that have any.
+	pools                     []*pool
+	lentParts, depositedParts halves
 }
 
 // Waited says how long a packet has. Backlogs then make way, so that looks and deposits get through.

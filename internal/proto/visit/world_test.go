@@ -80,6 +80,9 @@ type node struct {
 	// downlink is in bytes a second, or 0 for no limit. The line is free at freeAt.
 	downlink int
 	freeAt   mono.Time
+	// So are uplink and sentAt, the other way.
+	uplink int
+	sentAt mono.Time
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -117,8 +120,15 @@ func (n *node) send(to netip.AddrPort, data []byte) {
 	}
 }
 
-// launch queues a packet at its receiver's downlink, for up to two round trips.
+// launch queues a packet at its sender's uplink and its receiver's downlink, for up to two round trips at each.
 func (w *world) launch(p packet) {
+	if p.from.uplink > 0 {
+		if p.from.sentAt.Sub(p.at) > 2*trip {
+			return
+		}
+		p.at = max(p.at, p.from.sentAt).Add(time.Duration(len(p.data)) * time.Second / time.Duration(p.from.uplink))
+		p.from.sentAt = p.at
+	}
 	if p.to.downlink > 0 {
 		if p.to.freeAt.Sub(p.at) > 2*trip {
 			return
