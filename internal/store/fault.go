@@ -79,8 +79,11 @@ func probe(fsys disk.FS, name string) error {
 
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 {
-	return s.LogBytes() + s.outbox.Log.Size + s.outbox.Spare.Size + s.keyTables.Bytes() + s.past.LedgerBytes() + s.past.CutBytes()
+	return s.LogBytes() + s.outbox.Log.Size + s.outbox.Spare.Size + s.keyTables.Bytes() + s.PastBytes()
 }
+
+// PastBytes returns the part of Bytes that describes what was trimmed.
+func (s *Store) PastBytes() int64 { return s.past.LedgerBytes() + s.past.CutBytes() }
 
 // LogBytes returns the part of Bytes that Limits.Bytes is for.
 func (s *Store) LogBytes() (total int64) {

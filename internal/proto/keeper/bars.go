@@ -30,7 +30,7 @@ func (k *Keeper) ListHolds(id wire.ChannelID) bool { return k.seats.ListHolds(k.
 // Stored implements engine.Keeper.
 func (k *Keeper) Stored(id wire.ChannelID) {
 	if c := k.channels[id]; c != nil && c.Channel != nil {
-		k.quotas.resize(&c.tenant, c.DiskBytes())
+		k.quotas.measure(c, nil)
 	}
 	k.seats.Changed(k.node.Now(), id)
 }

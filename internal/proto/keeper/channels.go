@@ -66,7 +66,7 @@ func (k *Keeper) opened(now mono.Time, c *kept) {
 
 func (k *Keeper) grown(now mono.Time, c *kept) {
 	c.entries = c.End().Index
-	k.quotas.resize(&c.tenant, c.Charged(nil))
+	k.quotas.measure(c, nil)
 	k.seats.Changed(now, c.ID())
 }
 

@@ -127,7 +127,7 @@ func (h *host) Release(id wire.ChannelID) {
 
 func (h *host) Usage() seat.Usage {
 	k := (*Keeper)(h)
-	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes, Accounts: k.quotas.byAccount()}
+	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes + k.quotas.past, Accounts: k.quotas.byAccount()}
 	unreadable := func(id wire.ChannelID, err error) {
 		usage.Broken, usage.Unreadable = usage.Broken+1, fmt.Sprintf("channel %v: %v", id, err)
 	}

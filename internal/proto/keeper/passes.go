@@ -169,8 +169,8 @@ var newest = wire.Bundle{ID: wire.ID{Height: wire.MaxHeight}}
 // Refuses implements engine.Keeper.
 func (k *Keeper) Refuses(channel *engine.Channel, next *wire.Bundle) fleet.Refusal {
 	c, policy := k.channels[channel.ID()], k.List().Policy
-	defer k.quotas.resize(&c.tenant, channel.Charged(nil))
-	k.quotas.resize(&c.tenant, channel.Charged(next)) // one commit may log a whole parked branch
+	defer k.quotas.measure(c, nil)
+	k.quotas.measure(c, next) // one commit may log a whole parked branch
 	refusal := k.quotas.refuses(policy, c.tenant)
 	for i := 0; refusal != 0 && i < len(c.passes); i++ {
 		if k.quotas.refusesMove(policy, c.tenant, c.passes[i]) == 0 {

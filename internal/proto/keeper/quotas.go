@@ -15,9 +15,9 @@ const leastBytes = 32 << 10
 // quotas counts what each account stores on this keeper.
 type quotas struct {
 	fleet wire.Key
-	// bytes is the size of all channels, and limit its bound or 0.
-	bytes, limit int64
-	accounts     map[string]*seat.Account
+	// bytes and past are the sums of the tenants', and limit is their bound or 0.
+	bytes, past, limit int64
+	accounts           map[string]*seat.Account
 	// tokens holds those that were checked. Only the operator can make more.
 	tokens map[string]*pass
 }
@@ -26,6 +26,8 @@ type quotas struct {
 type tenant struct {
 	pass  *pass
 	bytes int64
+	// past is the size of its record of expired IDs. That never shrinks, so it would fill any quota for good.
+	past int64
 }
 
 func (q *quotas) open(token fleet.Token) (*pass, error) {
@@ -90,7 +92,7 @@ func (q *quotas) refuses(policy fleet.Policy, t tenant) fleet.Refusal {
 	switch a := t.pass; {
 	case slices.Contains(policy.Revoked, a.Account):
 		return fleet.Revoked
-	case reached(t.bytes, policy.ChannelBytes) || reached(q.accounts[a.Account].Bytes, a.Bytes) || reached(q.bytes, q.limit):
+	case reached(t.bytes, policy.ChannelBytes) || reached(q.accounts[a.Account].Bytes, a.Bytes) || reached(q.bytes+min(q.past, q.limit/2), q.limit):
 		return fleet.Full
 	}
 	return 0
@@ -99,29 +101,33 @@ func (q *quotas) refuses(policy fleet.Policy, t tenant) fleet.Refusal {
 func reached(amount, limit int64) bool { return limit > 0 && amount >= limit }
 
 func (q *quotas) enter(a *pass) tenant {
-	q.add(a, 1, leastBytes)
+	q.add(tenant{pass: a}, 1)
 	return tenant{pass: a}
 }
 
-func (q *quotas) resize(t *tenant, bytes int64) {
-	q.add(t.pass, 0, max(bytes, leastBytes)-max(t.bytes, leastBytes))
-	t.bytes = bytes
+// measure takes a channel's size, as it counts when a bundle or nil is to be logged.
+func (q *quotas) measure(c *kept, next *wire.Bundle) {
+	q.leave(c.tenant)
+	c.bytes, c.past = c.Charged(next)
+	q.add(c.tenant, 1)
 }
 
 // move charges a channel to another pass.
 func (q *quotas) move(t *tenant, to *pass) {
 	q.leave(*t)
 	t.pass = to
-	q.add(to, 1, max(t.bytes, leastBytes))
+	q.add(*t, 1)
 }
 
-func (q *quotas) leave(t tenant) { q.add(t.pass, -1, -max(t.bytes, leastBytes)) }
+func (q *quotas) leave(t tenant) { q.add(t, -1) }
 
-func (q *quotas) add(a *pass, channels, bytes int64) {
-	account := q.accounts[a.Account]
-	account.Channels += channels
+// add counts a tenant, or with -1 takes it off.
+func (q *quotas) add(t tenant, sign int64) {
+	account, bytes := q.accounts[t.pass.Account], sign*max(t.bytes, leastBytes)
+	account.Channels += sign
 	account.Bytes += bytes
 	q.bytes += bytes
+	q.past += sign * t.past
 }
 
 func (q *quotas) byAccount() map[string]seat.Account {

@@ -53,6 +53,7 @@ type node struct {
 	cutOff       bool
 	onEvent      func(engine.Event)
 	skew         time.Duration
+	bytes        int64
 }
 
 func must[T any](value T, err error) T {
@@ -105,7 +106,7 @@ func (n *node) start() {
 		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: n.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
 	}))
 	if keeps {
-		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list}))
+		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list, Bytes: n.bytes}))
 	}
 }
 
