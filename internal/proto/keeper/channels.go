@@ -75,18 +75,19 @@ func (k *Keeper) forget(id wire.ChannelID) {
 	delete(k.channels, id)
 }
 
-// conform gives settings the retention of the list, and reports whether that changed them.
+// conform gives settings the retention of the list, and reports whether that changed them. A former keeper
+// would otherwise hand on only to heirs that keep as much as its old settings say.
 func (k *Keeper) conform(s *engine.Settings) (changed bool) {
-	policy := k.List().Policy
-	changed = s.Departing || s.RetainBytes != policy.RetainBytes || s.RetainAge != policy.RetainAge
-	s.Departing, s.RetainBytes, s.RetainAge = false, policy.RetainBytes, policy.RetainAge
+	policy, departing := k.List().Policy, s.Departing && !k.seats.Seated(s.Secret.Channel())
+	changed = s.Departing != departing || s.RetainBytes != policy.RetainBytes || s.RetainAge != policy.RetainAge
+	s.Departing, s.RetainBytes, s.RetainAge = departing, policy.RetainBytes, policy.RetainAge
 	return changed
 }
 
 // follow brings an open channel in line with the list.
 func (k *Keeper) follow(now mono.Time, c *kept) {
 	c.ShowFleet()
-	if settings := c.Settings(); k.seats.Seated(c.ID()) && k.conform(&settings) {
+	if settings := c.Settings(); k.conform(&settings) {
 		k.node.Join(now, settings, func(*engine.Channel, error) {})
 	}
 }

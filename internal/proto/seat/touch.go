@@ -43,10 +43,12 @@ func (s *Seats) Informed(now mono.Time, channel wire.ChannelID) bool {
 }
 
 // ListHolds reports whether a channel's other keepers have shown that the list is the newest, and one of them lately.
+// A former keeper must trim too, once they have copied from it, since none of them inherits what has expired.
 func (s *Seats) ListHolds(now mono.Time, channel wire.ChannelID) bool {
 	sh := &s.shards[fleet.ShardOf(channel)]
-	return sh.stage >= filling && (s.offered == nil || s.offered == s.list) &&
-		slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return now < p.readAt.Add(lease) })
+	lately := sh.released && now < s.confirmedAt.Add(lease) ||
+		sh.stage >= filling && slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return now < p.readAt.Add(lease) })
+	return lately && (s.offered == nil || s.offered == s.list)
 }
 
 // Slept says that so much time has passed which the clock has not counted, as in a suspended machine.

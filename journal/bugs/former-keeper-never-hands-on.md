@@ -1,0 +1,8 @@
+# A former keeper kept expired channels for good
+
+- **Found by** a model acting as tester (`cases/bugs/former_keeper_never_hands_on.py`), and its second cause by the test below.
+- **How it showed** (real). After `fleet add` and then `fleet set --retain-age`, 38 surplus copies never expired and stayed charged. Later commands waited for them and failed.
+- **Cause.** A former keeper leaves like any member, so it needs an heir that holds all its log under no tighter limits. But it took no new retention once it had lost the seat. And since keepers trim only under a list that a sibling has confirmed, it trimmed nothing, and offered what had expired everywhere else.
+- **Fix.** It follows the list's retention. It trims once the three keepers have copied from it, while any keeper confirms its list.
+- **Test.** `TestAFormerKeeperHandsOnThoughTheRetentionChanges` fails without either half.
+- **Cost.** None known.
