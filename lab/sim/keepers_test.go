@@ -55,6 +55,7 @@ func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
 		701403: "only a stuck keeper has a message",
 		700489: "likewise, after changes of the list",
 		701337: "stuck keepers withhold a message whose author's copy is damaged",
+		700847: "a member from now starts at keepers that have passed older history",
 		40146:  "a keeper is replaced once the fleet's Grant is void",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {
