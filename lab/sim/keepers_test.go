@@ -57,6 +57,7 @@ func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
 		701337: "stuck keepers withhold a message whose author's copy is damaged",
 		700847: "a member from now starts at keepers that have passed older history",
 		701139: "a read of a keeper's log meets damage while that catches up",
+		702028: "only a fleet whose Grant is void has some messages",
 		40146:  "a keeper is replaced once the fleet's Grant is void",
 	} {
 		if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {
