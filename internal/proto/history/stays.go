@@ -55,6 +55,11 @@ func (h *History) stillDenied() []wire.ID {
 	return slices.DeleteFunc(slices.Clone(h.denied), func(id wire.ID) bool { return !h.absent(id) })
 }
 
+// spreadEarlier reports whether a gap's search has got past the neighbours in an earlier stay. A short one would otherwise end with the first few searches.
+func (h *History) spreadEarlier(g *gap) bool {
+	return !g.missing && g.wait.Unheld > 0 && contains(h.denied, g.id)
+}
+
 // Needs enters the searches for them.
 func (h *History) Needs(list *need.List) {
 	for _, id := range h.denied {
