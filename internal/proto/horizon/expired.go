@@ -63,7 +63,7 @@ func withID(ascending []wire.ID, id wire.ID) []wire.ID {
 
 // GaveUp takes each ID that is given up, before what waits for it is delivered.
 func (h *Horizon) GaveUp(id wire.ID, amend Amend) {
-	if h.IsHole(id) && !h.store.Unspread(id) && !h.graph.Awaits(id) {
+	if h.keeps() && !h.store.Had(id) && !h.store.Unspread(id) && !h.graph.Awaits(id) {
 		h.listSideHead(id, amend)
 	}
 }

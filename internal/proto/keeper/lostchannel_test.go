@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -48,5 +49,30 @@ func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestVisitorsAreToldOfATrimmedHeadUnderTheKeepersFloor(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	short := engine.Settings{RetainAge: time.Second}
+	bob, cay := guestOf(ann, short), guestOf(ann, short)
+	apart := func(n netip.AddrPort) bool { return n == bob.phone.addr || n == cay.phone.addr }
+	w.drop(func(p packet) bool { return apart(p.from) != apart(p.to) })
+	head := cay.send("soon trimmed")
+	for range 5 {
+		ann.keep("news")
+	}
+	w.run(2 * time.Minute)
+	w.sleep(ann, bob, cay)
+	w.hold = nil
+	w.expire()
+	bob.wakeUp(false)
+	w.run(3 * time.Minute)
+	w.sleep(bob)
+	for wakes := 0; !slices.Contains(ann.Status().Missing, head); wakes++ {
+		if ann.wakeFor(briefWake, true); wakes == 40 {
+			t.Fatal("nothing is reported")
+		}
 	}
 }
