@@ -83,6 +83,8 @@ func (c *chaos) planAttach() {
 	}
 	if c.AttachAt > 0 {
 		m.at(m.run.scenario.Start().Add(c.AttachAt), attach)
+	}
+	if m.run.scenario.Sleep.Brief {
 		m.at(m.run.scenario.End().Add(briefSettle/4), func(now mono.Time) { // a call may have waited since before the pass died
 			if m.run.fleet.passIsDead() {
 				attach(now)
@@ -96,10 +98,10 @@ func (f *keeperFleet) passIsDead() bool {
 	return !slices.ContainsFunc(f.pass.List.Keepers, func(k fleet.Keeper) bool { return slices.Contains(f.list.Keepers, k) })
 }
 
-// passForAttach returns the apps' pass. Only if that is dead, and the fleet is attached late, has the operator given them a new one.
+// passForAttach returns the apps' pass. Only if that is dead, and phones wake so briefly that none may have attached the fleet in time, has the operator given them a new one.
 func (f *keeperFleet) passForAttach() fleet.Pass {
 	pass := f.pass
-	if f.run.chaos.AttachAt > 0 && f.passIsDead() {
+	if f.run.scenario.Sleep.Brief && f.passIsDead() {
 		pass.List = f.list
 	}
 	return pass
