@@ -43,6 +43,13 @@ func (k *keeperHost) noteLimits(room *keptRoom) {
 			r.reached["a keeper trimmed"] = 1
 		}
 	}
+	if room.lineage.refresh(); r.chaos.AttachAt == 0 && c.First().Index > 0 { // keepers then begin with the backlog
+		for seq := range r.plan.Channels[room.index].Backlog {
+			if !room.expired.has(seq) && c.Expired(room.lineage.bySeq[seq]) {
+				room.expired.add(seq)
+			}
+		}
+	}
 	if gaps := c.Status().Gaps; slices.ContainsFunc(gaps, c.Holds) {
 		r.reached["a keeper's hole was filled"] = 1
 	} else if len(gaps) > 0 {
