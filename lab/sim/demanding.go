@@ -48,6 +48,7 @@ func (c *chaos) probe(s *seat) {
 	cutting := recovering && refusal.Cause == folder.CauseLog // a store that is closed for a cut proves nothing absent
 	switch {
 	case m.crashed:
+	case errors.Is(replayed, errSyncFailed) && s.channel.Status().DiskError != nil: // a start whose sync has failed vouches for nothing
 	case !c.spell.explains(replayed) && (replayed != nil || id != last.id || !saved):
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
 	case !c.spell.explains(reused) && !errors.Is(reused, engine.ErrKeyReused):
