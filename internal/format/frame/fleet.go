@@ -10,6 +10,9 @@ import (
 // KindFleet is the kind of Fleet.
 const KindFleet Kind = 140
 
+// KindNudge is the empty sized frame by which a full keeper asks a neighbour to look. One that skips it does no harm.
+const KindNudge Kind = 204
+
 // Fleet says which list of keepers its sender has. A list may not fit a packet, so the receiver gets it from a keeper.
 //
 //	1 if it asks for the receiver's [1] | fleet[32] | number | count, { key[32], address }

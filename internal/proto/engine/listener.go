@@ -100,6 +100,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 			if body := r.Sized(); r.Err() == nil {
 				c.owned.Receive(from, kind, body)
 				c.receiveFleet(from, kind, body)
+				c.nudges.Receive(c.now(), peer, kind, c.visitor)
 				c.history.ReceiveSized(c.now(), kind, body)
 				c.node.addition().Frame(from, kind, body)
 			}

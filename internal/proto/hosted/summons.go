@@ -28,6 +28,8 @@ type Summoner interface {
 	Full() bool
 	// Unlogged returns the heads that neighbours have sent or named, and that are not in the log.
 	Unlogged() []wire.ID
+	// Nudge asks the neighbours to look.
+	Nudge()
 }
 
 type summoning struct {
@@ -46,6 +48,9 @@ type offer struct {
 func (s shelf) Offered(id wire.ID) {
 	if !s.Full() {
 		return
+	}
+	if !s.Had(id) {
+		s.Nudge()
 	}
 	s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.id == id })
 	if s.offers = append(s.offers[max(0, len(s.offers)+1-visit.MaxUnkept):], offer{id, s.Now()}); len(s.unkept) == 0 {
