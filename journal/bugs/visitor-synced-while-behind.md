@@ -6,4 +6,4 @@
 - **Fix.** A part of an answer starts the 3 s. Progress goes by the keeper's head, since the phone's own sends raise its height. A keeper that has heard no sibling for 4 s ends its watches, and every version of a phone then looks again.
 - **Tests.** `TestAVisitorWhoseDownloadStallsIsNotSynced` and `TestAVisitorThatWatchesACutOffKeeperIsNotSynced`, seen to fail before.
 - **Cost.** A keeper looks at each watched channel once a second. With two keepers down, visitors stop relying on the third.
-- **What is left.** It takes up to 4 and 5 s, where 3 are promised. A path that drops every long packet and passes short ones still goes unnoticed.
+- **What is left.** It took up to 5 s, where 3 are promised, until [a second keeper was asked](silent-watch-passes-for-no-news.md).

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // syncedWithout returns how long after a message is kept a visitor that lacks it last says that it is synced.
@@ -39,7 +38,6 @@ func syncedWithout(t *testing.T, sends bool, lost func(w *world, bob *node, p pa
 	return last
 }
 
-// It has three seconds from when it notices the download, which takes up to one.
 func TestAVisitorWhoseDownloadStallsIsNotSynced(t *testing.T) {
 	for _, sends := range []bool{false, true} {
 		for _, passed := range []int{3, 70, 130} {
@@ -51,29 +49,28 @@ func TestAVisitorWhoseDownloadStallsIsNotSynced(t *testing.T) {
 				}
 				return long && count > passed
 			}
-			if last := syncedWithout(t, sends, stalls); last > 4*time.Second {
+			if last := syncedWithout(t, sends, stalls); last > 3*time.Second {
 				t.Errorf("sending: %v; after %d packets it is synced for %v more", sends, passed, last)
 			}
 		}
 	}
 }
 
-// That keeper takes four seconds to notice.
 func TestAVisitorThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
 	for seat := range 3 {
 		apart := func(w *world, bob *node, p packet) bool {
 			k := w.keepers[seat].addr
 			return p.to == k && p.from != bob.addr || p.from == k && p.to != bob.addr
 		}
-		if last := syncedWithout(t, false, apart); last > 5*time.Second {
+		if last := syncedWithout(t, false, apart); last > 3*time.Second {
 			t.Errorf("with keeper %d cut off it is synced for %v", seat, last)
-		} else if last > 0 {
-			unmet.Bound(t, last <= 3*time.Second, "it is synced for %v, want at most 3 s", last)
 		}
 	}
 }
 
 func TestAVisitorWhosePathDropsEveryLongPacket(t *testing.T) {
 	last := syncedWithout(t, false, func(_ *world, bob *node, p packet) bool { return p.to == bob.addr && len(p.data) > 600 })
-	unmet.Bound(t, last <= 3*time.Second, "it is synced for %v, want at most 3 s", last)
+	if last > 3*time.Second {
+		t.Errorf("it is synced for %v", last)
+	}
 }
