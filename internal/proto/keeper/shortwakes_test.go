@@ -81,3 +81,23 @@ func TestTheNoteOfWhatIsParkedGoesWithItsChannel(t *testing.T) {
 		t.Error("the note stays")
 	}
 }
+
+func TestAVisitorSearchesUnderAHeadThatHoldsNoMessage(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	bob := guestOf(ann, engine.Settings{})
+	w.sleep(bob)
+	old := ann.keep("old news")
+	w.expire()
+	w.sleep(ann)
+	fold := wire.NewPacked(ann.ID(), ann.phone.key, []wire.ID{old}, nil)
+	for _, k := range w.keepers {
+		k.Channel(ann.ID()).TakeFromSibling(wire.Key{}, [][]byte{fold.Raw})
+	}
+	w.run(5 * time.Second)
+	for wakes := 0; !slices.Contains(bob.Status().Missing, old); wakes++ {
+		if bob.wakeFor(briefWake, false); wakes == 40 {
+			t.Fatal("nothing is reported")
+		}
+	}
+}
