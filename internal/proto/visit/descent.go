@@ -70,10 +70,12 @@ func (v *Visitor) makeWay() {
 	v.yielded, v.spans = v.planned.from.Height, nil
 }
 
-// lowFirst returns those of the ascending IDs that a pass has made way for, or all if there are none.
+// lowFirst returns those of the ascending IDs that no span reaches or that a pass has made way for, or all if there are none.
 func (v *Visitor) lowFirst(named []wire.ID) []wire.ID {
-	if high := slices.IndexFunc(named, func(id wire.ID) bool { return id.Height >= v.yielded }); high > 0 {
-		return named[:high]
+	for _, limit := range [...]uint64{v.member.FetchFrom(), v.yielded} {
+		if high := slices.IndexFunc(named, func(id wire.ID) bool { return id.Height >= limit }); high > 0 {
+			return named[:high]
+		}
 	}
 	return named
 }

@@ -16,6 +16,8 @@ type span struct {
 
 func (s span) empty() bool { return s.from.Height >= s.below }
 
+func (s span) holds(id wire.ID) bool { return id.Compare(s.from) >= 0 && id.Height < s.below }
+
 // fetch asks for a span, and for some IDs besides.
 type fetch struct {
 	span
@@ -29,6 +31,8 @@ type fetch struct {
 	// Unless longest is 0, a bundle of the span that has more bytes comes in parts of that size. The visitor has so many of begun.
 	longest, had int
 	begun        wire.ID
+	// alsoNamed extends that to the named IDs, and keeps their pages as small.
+	alsoNamed bool
 }
 
 // The first byte of the answer.
@@ -55,6 +59,7 @@ func (f fetch) append(b []byte) []byte {
 	}
 	if f.longest > 0 {
 		b = wire.AppendID(binary.AppendUvarint(binary.AppendUvarint(b, uint64(f.longest)), uint64(f.had)), f.begun)
+		b = append(b, flag(f.alsoNamed))
 	}
 	return b
 }
@@ -69,6 +74,7 @@ func readFetch(r *wire.Reader) fetch {
 	}
 	if r.Len() > 0 {
 		f.longest, f.had, f.begun = r.Count(pageBytes), r.Count(wire.MaxBundle), r.ID()
+		f.alsoNamed = r.Len() > 0 && r.Byte() == 1 && f.longest > 0
 	}
 	return f
 }
@@ -98,15 +104,22 @@ func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 		if _, had := slices.BinarySearch(f.haves, shortHash(id)); !had {
 			bundle := log.Bundle(id)
 			if f.longest > 0 && bundle != nil && len(bundle.Raw) > f.longest {
-				return f.stopAt(b, &p, bundle)
+				return f.stopAt(b, &p, bundle, id)
 			}
 			p.add(bundle)
 		}
 		next = id.Next()
 	}
 	more := p.bytes >= bytes || len(ids) > 0 && len(ids) == cap(ids) || f.below > top+1
+	if f.alsoNamed {
+		bytes = min(bytes, p.bytes+f.longest)
+	}
 	for i := 0; i < len(f.named) && !more; i++ {
-		p.add(log.Bundle(f.named[i]))
+		bundle := log.Bundle(f.named[i])
+		if f.splits(bundle) {
+			return f.stopAt(b, &p, bundle, next)
+		}
+		p.add(bundle)
 		more = p.bytes >= bytes
 	}
 	f.addAncestors(&p, log, bytes)
@@ -116,10 +129,13 @@ func (f fetch) serve(b []byte, log Log, bytes int, top uint64) []byte {
 	return p.appendCompact(append(b, pageWhole))
 }
 
-// stopAt appends an answer that ends before a long bundle, or else holds its next part.
-func (f fetch) stopAt(b []byte, p *page, long *wire.Bundle) []byte {
+// splits reports whether a bundle outside the span would go in parts.
+func (f fetch) splits(b *wire.Bundle) bool { return f.alsoNamed && b != nil && len(b.Raw) > f.longest }
+
+// stopAt appends an answer that ends before a long bundle and has the span go on at next, or else one that holds its next part.
+func (f fetch) stopAt(b []byte, p *page, long *wire.Bundle, next wire.ID) []byte {
 	if len(p.bundles) > 0 {
-		return p.appendCompact(wire.AppendID(append(b, pagePart), long.ID))
+		return p.appendCompact(wire.AppendID(append(b, pagePart), next))
 	}
 	if long.ID != f.begun {
 		f.had = 0
@@ -131,7 +147,10 @@ func (f fetch) stopAt(b []byte, p *page, long *wire.Bundle) []byte {
 func (f fetch) addAncestors(p *page, log Log, bytes int) {
 	for i, left := 0, f.ancestors; i < len(p.bundles) && left > 0; i++ {
 		for _, id := range p.bundles[i].Parents {
-			if p.bundles[i].ID.Height < f.low && left > 0 && p.bytes < bytes && p.add(log.Bundle(id)) {
+			if p.bundles[i].ID.Height >= f.low || left == 0 || p.bytes >= bytes {
+				break
+			}
+			if b := log.Bundle(id); !f.splits(b) && p.add(b) {
 				left--
 			}
 		}

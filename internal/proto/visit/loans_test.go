@@ -13,6 +13,10 @@ import (
 func (n *node) wakeCold(length time.Duration) {
 	n.Graph = causal.New(n, wire.Direct{}, channel)
 	n.visitor = New(n.visitor.Config, n, n.w.list)
+	n.wake(length)
+}
+
+func (n *node) wake(length time.Duration) {
 	n.visitor.Wake(n.w.now)
 	n.look()
 	n.w.run(length, nil)

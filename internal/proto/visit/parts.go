@@ -72,11 +72,15 @@ func (v *Visitor) takePart(now mono.Time, p *pull, next part) {
 	}
 	v.density = max(v.density, float64(next.length))
 	var stored folder.Part
+	again, past := p.span, p.span
+	if p.holds(next.id) {
+		again.from, past.from = next.id, next.id.Next()
+	}
 	if had = next.after(had); len(had) < next.length {
 		stored = folder.PartOf(next.id, had)
-		v.endPull(p, span{next.id, p.below})
+		v.endPull(p, again)
 	} else {
-		rest := []span{{next.id.Next(), p.below}}
+		rest := []span{past}
 		if next.id == v.named[len(v.named)-1] { // the pass was for no more
 			rest = nil
 		}

@@ -52,7 +52,7 @@ func (v *Visitor) nextPage(from uint64) (room int, heights uint64) {
 
 // noteSlowPage is called while pages are on their way.
 func (v *Visitor) noteSlowPage(now mono.Time) {
-	if !v.proven && len(v.pulls) > 0 && now.Sub(v.pulls[0].askedAt) >= slowPage {
+	if (!v.proven || v.walks()) && len(v.pulls) > 0 && now.Sub(v.pulls[0].askedAt) >= slowPage {
 		v.noteThin(func(t *folder.Thin) { t.Down = true })
 	}
 }
@@ -68,11 +68,12 @@ func (v *Visitor) notePage(p *pull, bytes int) {
 }
 
 // judgeLine follows a page or a part. The line counts as thin until a usual page has been of use, or a pass has ended. A far line
-// is soon given another try, since its pages are slow even if it is wide, and single ones leave it idle.
+// is soon given another try, since its pages are slow even if it is wide, and single ones leave it idle. The walk down a branch
+// takes many passes, and the next may meet a long bundle.
 func (v *Visitor) judgeLine(bytes int) {
 	v.brought += bytes
 	wide := v.small > 0 && v.idleTrip >= farTrip && v.brought >= farBytes
-	if v.proven = v.proven || wide; v.proven || len(v.pulls)+len(v.spans) == 0 {
+	if v.proven = v.proven || wide; wide || !v.walks() && (v.proven || len(v.pulls)+len(v.spans) == 0) {
 		v.noteThin(func(t *folder.Thin) { t.Down = false })
 	}
 }

@@ -279,7 +279,7 @@ func TestALookHasAllThatWasKeptBeforeIt(t *testing.T) {
 // FuzzRequest has a member send a keeper anything.
 func FuzzRequest(f *testing.F) {
 	for k := range byte(kindTold) + 2 {
-		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}, true, 9, 1 << 63, 1, 9, wire.ID{Height: 1}}.append(nil))
+		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}, true, 9, 1 << 63, 1, 9, wire.ID{Height: 1}, true}.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, k byte, fields []byte) {
 		w := newWorld(t, 1)

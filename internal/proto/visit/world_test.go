@@ -77,6 +77,7 @@ type node struct {
 	logged  int64
 	spare   Spare
 	thin    folder.Thin
+	floor   uint64
 	// downlink is in bytes a second, or 0 for no limit. The line is free at freeAt.
 	downlink int
 	freeAt   mono.Time
@@ -245,7 +246,7 @@ func (n *node) IgnoresCites(*wire.Bundle) bool { return false }
 func (n *node) Bundle(id wire.ID) *wire.Bundle { return n.log[id] }
 func (n *node) Heads() []wire.ID               { return n.heads }
 func (n *node) Top() uint64                    { return topOf(n.heads) }
-func (n *node) FetchFrom() uint64              { return 0 }
+func (n *node) FetchFrom() uint64              { return n.floor }
 func (n *node) WholeFrom() uint64              { return 0 }
 func (n *node) Fetches() bool                  { return true }
 func (n *node) Syncing(wire.ID) bool           { return false }
