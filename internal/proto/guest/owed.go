@@ -45,7 +45,7 @@ func (g *Guest) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]
 // Owed counts those records, and a subscription, its pause or its end that the keepers have yet to take.
 func (g *Guest) Owed() int {
 	s := g.config.Settings
-	if g.owesWord() {
+	if g.owesWord() || g.awaitsKeepers() {
 		return s.OwedRecords + 1
 	}
 	return s.OwedRecords

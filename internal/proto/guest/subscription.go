@@ -146,6 +146,12 @@ func (g *Guest) owesWord() bool {
 	return g.Subscribed() && (s.Fleet.Pending || s.Fleet.Told.Unsure || s.Departing || g.resumes() || g.mutes() != s.Fleet.Told.Muted)
 }
 
+// awaitsKeepers reports whether a newcomer has a subscription for keepers that it has yet to meet.
+func (g *Guest) awaitsKeepers() bool {
+	s := g.config.Settings
+	return g.list == nil && g.wantsPushes() && (len(s.Keepers) > 0 && !g.config.Guard.RulesOutFleet() || s.Invited && s.Joining)
+}
+
 func (g *Guest) mutes() bool { return g.config.Settings.Wish().Muted }
 
 func (g *Guest) resumes() bool { return g.wantsPushes() && g.config.Settings.Fleet.Told.ResumedAt != 0 }

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"errors"
 	"io"
+	"net/netip"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/push"
 )
 
@@ -259,4 +261,22 @@ func TestANodeThatIsOpenedAsleepSendsNoResume(t *testing.T) {
 	if w.run(time.Minute); len(w.held) > 0 {
 		t.Errorf("it has sent %d packets", len(w.held))
 	}
+}
+
+func TestANewcomerOwesItsSubscriptionBeforeItHasMetTheKeepers(t *testing.T) {
+	w := newPushWorld(t)
+	cat := member{phone: w.newNode()}
+	cat.phone.start()
+	cat.phone.Sleep(w.now)
+	invite := engine.Settings{Secret: secret(1), Keepers: w.list.Keepers, Members: []netip.AddrPort{w.ann.phone.addr}}
+	cat.phone.Join(w.now, invite, func(c *engine.Channel, err error) { cat.Channel = must(c, err) })
+	w.run(time.Second)
+	if err := cat.subscribe("cat"); !errors.Is(err, engine.ErrNoFleet) || cat.OwedBesideOutbox() != 1 {
+		t.Fatalf("it gets %v, and owes %d", err, cat.OwedBesideOutbox())
+	}
+	cat.phone.Wake(w.now)
+	w.within(time.Minute, "the subscription", func() bool { return cat.OwedBesideOutbox() == 0 })
+	cat.phone.Sleep(w.now)
+	w.ann.keep("news")
+	w.within(5*time.Second, "the push", func() bool { return len(w.taken["cat"]) > 0 })
 }

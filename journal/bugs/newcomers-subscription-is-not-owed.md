@@ -1,0 +1,7 @@
+# A newcomer's subscription did not count as owed
+
+- **Found by** a model acting as tester, at 027ec258 (`cases/bugs/newcomers_subscription_is_not_owed.py`).
+- **How it showed** (real). A sleeping node joined and subscribed. The call said that the channel has no fleet, `Owed` was 0, and no push came.
+- **Cause.** A member takes its fleet only from a neighbour, and counted debts only to a fleet that it had.
+- **Fix.** The subscription counts while the invite names keepers, or the join is not over. The error says to wake the channel. Subscribing at the invite's keepers was not built, since the channel may have another fleet by then.
+- **Test.** `TestANewcomerOwesItsSubscriptionBeforeItHasMetTheKeepers`, seen to fail.
