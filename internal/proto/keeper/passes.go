@@ -136,6 +136,9 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 		if refusal == 0 {
 			refusal = k.quotas.refusesAnother(k.List().Policy, p)
 		}
+		if refusal == 0 {
+			refusal = k.siblingsRefuse(id, p)
+		}
 		// A ticket's owner cannot be proved, so one that a sibling has stored comes first.
 		if refusal == 0 && (ticket.Secret.Traits()&wire.Owned == 0 || k.seats.View(id) != fleet.View{}) {
 			ticket.Spare = nil // it may have expired

@@ -15,6 +15,8 @@ const (
 	kindPublish
 	kindStatus
 	kindAcceptLoss
+	// KindRoom is package keeper's: a channel and a token, which a sibling answers with its refusal.
+	KindRoom
 )
 
 // poll asks a keeper what is new. Like a report, it may be followed by later fields.
