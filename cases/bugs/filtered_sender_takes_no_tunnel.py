@@ -5,6 +5,7 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from inet import *
+from tunnel_server import way
 
 def certificate(net, name, names):
     """Makes one that the programs of this run trust."""
@@ -20,9 +21,6 @@ def introducer(net, host, *flags, wrap=()):
         host.proc = net.inside(host.ns, lambda: subprocess.Popen([*wrap, net.binary, "introducer", *flags], stdout=subprocess.PIPE, stderr=err))
     if not host.proc.stdout.readline():
         raise RuntimeError("the introducer did not start: " + host.stderr()[-300:])
-
-def way(node):
-    return node.ok("GET", "/v1/node")["way"]
 
 def case(net):
     internet(net)

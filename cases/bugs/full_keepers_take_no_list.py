@@ -6,18 +6,9 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from fleet import *
+from fleet_status import need, statuses
 
 control = "control" in sys.argv
-
-def statuses(fleet):
-    return [k["status"] for k in json.loads(fleet.command("status", "--json"))["keepers"]]
-
-def ready(fleet):
-    return all(s and s["ready"] == s["seats"] for s in statuses(fleet))
-
-def need(reached, what):
-    if not reached:
-        raise RuntimeError("not reached: " + what)
 
 def seats(fleet):
     return [s and {k: s[k] for k in ("ready", "filling", "waiting", "stuck", "unfilled", "broken", "full", "channels", "bytes", "disk_error") if s.get(k)} for s in statuses(fleet)]

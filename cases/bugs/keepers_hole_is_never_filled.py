@@ -6,10 +6,7 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from fleet import *
-
-def need(reached, what):
-    if not reached:
-        raise RuntimeError("not reached: " + what)
+from fleet_status import need
 
 def case(net):
     fleet, (ann, bob, cat), dan = Fleet(net), net.members(3), Node(net).start()

@@ -10,20 +10,6 @@ from ntfy import *
 
 CONTROL = "control" in sys.argv
 
-def serve(net, host, *flags, names=None):
-    """An introducer that serves tunnels, with a certificate that the programs of this run trust."""
-    cert, key, os.environ["SSL_CERT_FILE"] = host.dir + ".pem", host.dir + ".key", net.folder + "/roots.pem"
-    sh("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN=s{host.n}", "-keyout", key, "-out", cert, "-addext", "subjectAltName=" + (names or "IP:" + host.ip4))
-    with open(os.environ["SSL_CERT_FILE"], "a") as roots, open(host.dir + ".err", "a") as err:
-        roots.write(open(cert).read())
-        host.proc = net.inside(host.ns, lambda: subprocess.Popen([net.binary, "introducer", "--tunnel", ":443", "--tunnel-cert", cert, "--tunnel-key", key, *flags], stdout=subprocess.PIPE, stderr=err))
-    if not host.proc.stdout.readline():
-        raise RuntimeError("the introducer did not start: " + host.stderr()[-300:])
-    return host
-
-def way(node):
-    return node.ok("GET", "/v1/node")["way"]
-
 def case(net):
     gateway, fleet, (ann, bob) = Gateway(net), Fleet(net, "--push-gateway", Gateway.url), club(net, 2)
     fleet.attach(ann), kept(ann, ann.send("welcome")), bob.ok("POST", "/sync?by=keepers")

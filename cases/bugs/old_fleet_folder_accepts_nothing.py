@@ -5,22 +5,9 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from fleet import *
+from fleet_status import need, statuses, ready, operate
 
 control = "control" in sys.argv
-
-def need(reached, what):
-    if not reached:
-        raise RuntimeError("not reached: " + what)
-
-def operate(fleet, office, verb, *words):
-    r = fleet.net.inside(office.ns, lambda: subprocess.run([fleet.net.binary, "fleet", verb, fleet.dir, *words], text=True, capture_output=True))
-    return r.returncode, ((r.stderr + r.stdout).strip().splitlines() or [""])[-1]
-
-def statuses(fleet):
-    return [k["status"] for k in json.loads(fleet.command("status", "--json"))["keepers"]]
-
-def ready(fleet):
-    return all(s and s["ready"] == s["seats"] for s in statuses(fleet))
 
 def seats(fleet):
     return [s and {k: s[k] for k in ("ready", "filling", "waiting", "stuck", "unfilled", "broken", "behind", "disk_error") if s.get(k)} for s in statuses(fleet)]

@@ -5,10 +5,7 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
 from rig import *
-
-def backup(n):
-    n.net.inside(n.ns, lambda: sh(n.net.binary, "backup", "--dir", n.dir, n.dir + ".tar"))
-    return n.dir + ".tar"
+from backups import backup
 
 def restore(n, tar, channel):
     shutil.rmtree(n.dir, ignore_errors=True), os.mkdir(n.dir, 0o700), sh("tar", "-xf", tar, "-C", n.dir)
