@@ -36,13 +36,22 @@ func (h *Horizon) Stance(id wire.ID, trims bool, insists func() bool) frame.Stan
 // passed reports whether id was given up, is no history that the member has skipped, and has not come.
 func (h *Horizon) passed(id wire.ID) bool {
 	waived := h.store.Waived()
-	unskipped := id.Height >= waived.Start && (id.Height >= waived.Floor || h.store.Unspread(id))
-	return h.store.GivenUp(id) && unskipped && h.store.Lookup(id) == store.Absent
+	return id.Height >= waived.Start && (id.Height >= waived.Floor || h.store.Unspread(id)) && h.stillLacks(id)
 }
 
-// Passed returns the latest gaps of which that is true.
+func (h *Horizon) stillLacks(id wire.ID) bool {
+	return h.store.GivenUp(id) && h.store.Lookup(id) == store.Absent
+}
+
+// Passed returns the latest gaps of which that is true, and those under a start from now. An author that was behind may have
+// written one of those after the join, which its height does not show.
 func (h *Horizon) Passed() []wire.ID {
-	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.passed(id) })
+	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool {
+		if h.settings.FromNow && id.Height < h.store.Waived().Start {
+			return !h.stillLacks(id)
+		}
+		return !h.passed(id)
+	})
 }
 
 // GaveUpUnspread reports whether id is passed, and was not given up as trimmed history. That says nothing to other members.
