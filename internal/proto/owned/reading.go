@@ -15,20 +15,22 @@ var errPassLost = errors.Join(store.ErrDamaged, errors.New("the record that admi
 // Verdict is what the records say of a message. It is zero in an open channel.
 type Verdict struct {
 	Void, Erased bool
-	// Unknown is true if its pass is not held.
+	// Unknown is true if its pass is not held, and no other record settles that it is hidden.
 	Unknown bool
 }
 
 // Judge returns a message's verdict.
 func (g *Guard) Judge(h policy.Header) Verdict {
-	switch {
-	case g == nil:
+	if g == nil {
 		return Verdict{}
-	case !g.book.HasPass(h.Seat):
-		return Verdict{Unknown: true}
 	}
 	stored := g.book.ForApp(h)
-	return Verdict{Void: !stored.Stands(h), Erased: stored.Redacted(h)}
+	erased := stored.Redacted(h)
+	if g.book.HasPass(h.Seat) {
+		return Verdict{Void: !stored.Stands(h), Erased: erased}
+	}
+	void := stored.VoidByAnyJoin(g.config.Channel, h)
+	return Verdict{Void: void, Erased: erased, Unknown: !void && !erased}
 }
 
 // Policy returns the channel's records, for reading.

@@ -85,7 +85,7 @@ func (s *State) judge(grant *act, id *record.ID) bool {
 }
 
 // Add adds a record, unless it is held or does not lead to the owner. It returns the records by which a message may now
-// be judged differently. A pass that arrives void is one: the app may have read its messages before the folder lost them.
+// be judged differently. A pass that arrives void, or after its ban, is one: the app may have read its messages before the folder lost them.
 func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	a := s.root(r)
 	if a == nil || s.Has(r.ID) {
@@ -94,7 +94,7 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	if s.signed[s.signer(a)] += len(r.Raw); r.Kind == record.Join {
 		j := &join{grant: a.grant, id: r.ID, subject: r.Subject, signatures: r.JoinSignatures()}
 		s.joins.add(j)
-		if s.joins.setStands(j, s.judge(j.grant, &j.id)) {
+		if s.joins.setStands(j, s.judge(j.grant, &j.id)) && !s.mutedAhead(r.Subject, j.grant) {
 			return nil
 		}
 		return []*record.Record{r}
@@ -107,7 +107,7 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	} else if r.Kind != record.Move {
 		s.about[r.Subject] = append(s.about[r.Subject], a)
 	}
-	if !s.rejudge(a) && r.Kind == record.Grant {
+	if stands := s.rejudge(a); r.Kind == record.Grant && (!stands || r.Role == record.None || s.mutedAhead(r.Subject, a)) {
 		return []*record.Record{r}
 	}
 	if !a.stands || r.Kind != record.Lower && r.Kind != record.Redact {
