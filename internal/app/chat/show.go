@@ -126,11 +126,11 @@ func (r *Room) showMessages(ctx context.Context) error {
 	}
 }
 
-// showRest shows what is in the log by now.
+// showRest shows what is in the log by now. Changes may follow its last entry.
 func (r *Room) showRest() error {
-	for end := r.Channel.End(); r.shown.Index < end.Index; {
+	for end := r.Channel.End(); r.shown.Index <= end.Index; {
 		batch, err := r.Channel.After(r.shown, restPage)
-		if err != nil {
+		if len(batch) == 0 {
 			return err
 		}
 		if err := r.show(batch); err != nil {

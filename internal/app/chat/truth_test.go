@@ -91,3 +91,17 @@ func TestChatEndsWhileItsFolderRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRestIncludesAChangeAtTheEndOfTheLog(t *testing.T) {
+	t.Parallel()
+	mod := FoundOwned(t)
+	mod.Say("a mistake")
+	post := mod.Hear(1)[0]
+	Check(mod.Admin().Redact(Context(t), post.Post))
+	var notes bytes.Buffer
+	room := Room{Channel: mod.Channel, shown: post.Position}
+	room.Console = Console{Out: io.Discard, Notes: &notes}
+	if err := room.showRest(); err != nil || notes.Len() == 0 {
+		t.Fatalf("the chat has said nothing of the redaction: %v", err)
+	}
+}
