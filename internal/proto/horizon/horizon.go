@@ -101,7 +101,7 @@ func (h *Horizon) waiveFirst(w store.Waiver) error {
 // ancestors may be new. So a lone message's cites are followed, unless the cut names it exactly or its author's run has grown long.
 // If it is only here because another author cites it, that must be a new message, and the cites worth following.
 func (h *Horizon) IgnoresCites(b *wire.Bundle) bool {
-	if !h.store.InSkipped(b) {
+	if !h.skips(b) {
 		return false
 	}
 	if !b.Solo() || h.store.Old(b) || h.store.Waived().Cut.Names(&b.Messages[0]) {

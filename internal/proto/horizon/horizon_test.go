@@ -3,11 +3,14 @@ package horizon_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/holdings/holdingstest"
 	"kestrel.example/skein/internal/proto/horizon"
+	"kestrel.example/skein/internal/store"
 )
 
 func newHorizon(t *testing.T) (*holdingstest.Member, *horizon.Horizon) {
@@ -42,5 +45,40 @@ func TestOnlyTheLatestRefetchedBundlesAreKept(t *testing.T) {
 		if kept := h.Refetched(b.ID) == b; kept != (i >= len(all)-256) {
 			t.Fatalf("bundle %d is kept: %v", i, kept)
 		}
+	}
+}
+
+// Its author was behind, so it lies under what the log had long before the join.
+func TestAMemberThatHasLatelyGivenUpALowMessageVouchesForNoEarlierJoin(t *testing.T) {
+	m, steady := holdingstest.New(t), time.Second
+	var err error
+	m.Store, err = store.Open(m.Disk, "dated", store.Options{
+		Channel: m.Channel, Wall: func() time.Time { return time.Unix(2e9, 0).Add(steady) }, Steady: func() time.Duration { return steady },
+	})
+	m.Check(err)
+	h := horizon.New(m.Store, nil, nil, &m.Settings, nil)
+	for range 5 {
+		m.Check(m.Store.AppendExactly(m.Write(m.Store.Heads()...)))
+	}
+	m.Store.Waive(store.Waiver{Gaps: []wire.ID{{Height: 2}}, Floor: 3})
+	m.Check(m.Store.Flush())
+	steady += time.Hour
+	if _, known, _ := h.EndAsOf(time.Time{}, time.Minute, m.Store.End()); !known {
+		t.Fatal("without the gap it does not vouch")
+	}
+	m.Store.ApplyWaiver()
+	if _, known, _ := h.EndAsOf(time.Time{}, time.Minute, m.Store.End()); known {
+		t.Fatal("it passes its gap on as history from before the join")
+	}
+}
+
+func TestAGiveUpUnderTheStartIsNotToldAsTrimming(t *testing.T) {
+	m, h := newHorizon(t)
+	id := wire.ID{Height: 2}
+	m.Store.Waive(store.Waiver{Gaps: []wire.ID{id}, Unspread: true, Start: 20, Floor: 20})
+	m.Check(m.Store.Flush())
+	m.Store.ApplyWaiver()
+	if got := h.Stance(id, false, nil); got != frame.Passed {
+		t.Fatalf("its stance is %d", got)
 	}
 }

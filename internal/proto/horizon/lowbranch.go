@@ -30,7 +30,7 @@ type lowBranch struct {
 
 // NoteLowBranch takes each arrival, once it has been delivered or parked.
 func (h *Horizon) NoteLowBranch(now mono.Time, a *fetch.Arrival) {
-	if b := a.Bundle; !a.Asked || b.ID.Height >= h.store.FetchFrom() || !h.graph.Holds(b.ID) || h.store.InSkipped(b) {
+	if b := a.Bundle; !a.Asked || b.ID.Height >= h.store.FetchFrom() || !h.graph.Holds(b.ID) || h.skips(b) {
 		return
 	}
 	if now.Sub(h.low.cameAt) > lowPause {
@@ -42,7 +42,7 @@ func (h *Horizon) NoteLowBranch(now mono.Time, a *fetch.Arrival) {
 // BesideLowBranch reports whether a is trimmed or skipped history that has only come because it was listed.
 func (h *Horizon) BesideLowBranch(a *fetch.Arrival) bool {
 	b := a.Bundle
-	return a.Listed && b.ID.Height < h.store.FetchFrom() && !h.held.Holds(b.ID) && h.store.InSkipped(b) && !h.store.GivenUp(b.ID) &&
+	return a.Listed && b.ID.Height < h.store.FetchFrom() && !h.held.Holds(b.ID) && h.skips(b) && !h.store.GivenUp(b.ID) &&
 		!h.graph.Awaits(b.ID) && !slices.ContainsFunc(b.Contents.Messages, h.graph.Awaits)
 }
 

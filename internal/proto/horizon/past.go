@@ -36,21 +36,29 @@ func (h *Horizon) Stance(id wire.ID, trims bool, insists func() bool) frame.Stan
 // passed reports whether id was given up, is no history that the member has skipped, and has not come.
 func (h *Horizon) passed(id wire.ID) bool {
 	waived := h.store.Waived()
-	return id.Height >= waived.Start && (id.Height >= waived.Floor || h.store.Unspread(id)) && h.stillLacks(id)
+	unspread := h.store.Unspread(id) && (id.Height >= waived.Start || !h.keeps())
+	return (unspread || id.Height >= max(waived.Start, waived.Floor)) && h.stillLacks(id)
 }
 
 func (h *Horizon) stillLacks(id wire.ID) bool {
 	return h.store.GivenUp(id) && h.store.Lookup(id) == store.Absent
 }
 
-// Passed returns the latest gaps of which that is true, and those under a start from now. An author that was behind may have
-// written one of those after the join, which its height does not show.
+// Passed returns the latest gaps that are worth asking for. To a member all are: those who were in reach may have trimmed or
+// skipped what an absent one holds, and no height shows whether that was written before it joined.
 func (h *Horizon) Passed() []wire.ID {
-	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool {
-		if h.settings.FromNow && id.Height < h.store.Waived().Start {
-			return !h.stillLacks(id)
-		}
-		return !h.passed(id)
+	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.stillLacks(id) || h.keeps() && !h.passed(id) })
+}
+
+// skips reports whether b is history that the member does not want. A gap has stood for all that it follows, so while one
+// that has turned up waits, lower history is wanted again, down to a start from now.
+func (h *Horizon) skips(b *wire.Bundle) bool {
+	if !h.store.InSkipped(b) {
+		return false
+	}
+	unwanted := h.keeps() || h.store.Old(b) || h.settings.FromNow && b.ID.Height < h.store.Waived().Start
+	return unwanted || !slices.ContainsFunc(h.store.Gaps(), func(gap wire.ID) bool {
+		return gap == b.ID || b.Find(gap) != nil || gap.Height > b.ID.Height && h.graph.Holds(gap)
 	})
 }
 
