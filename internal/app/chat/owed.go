@@ -53,7 +53,7 @@ func (r *Room) SendSaved(ctx context.Context) {
 	r.takeOver()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	alone := time.AfterFunc(meetingSpell, cancel)
+	alone := time.AfterFunc(longMeeting, cancel)
 	for s := range r.Channel.Watch(ctx) {
 		if r.owed(s) <= s.Stranded || s.DiskError != "" {
 			break

@@ -217,3 +217,33 @@ func TestPastedLinesAreNoCommands(t *testing.T) {
 		t.Errorf("it sent %q", got)
 	}
 }
+
+func TestAMutedPipeWaitsForASlowFirstContact(t *testing.T) {
+	t.Parallel()
+	ann := FoundOwned(t)
+	bob := Join(t, ann.Invite())
+	bob.Say("hello")
+	bob.Confirm()
+	Check(ann.Admin().SetRole(Context(t), bob.Node.Key(), skein.Reader, skein.Keep()))
+	Eventually(t, "the mute", func() bool { return bob.Status().Role == skein.Reader })
+	bob.Node.Sleep()
+	Check(ann.Admin().SetRole(Context(t), bob.Node.Key(), skein.Writer, skein.Keep()))
+	room, notes := typing(bob, false, func() {}, "back again")
+	room.Founded, room.Wait = false, time.Minute
+	time.AfterFunc(meetingSpell+time.Second, bob.Node.Wake)
+	if err := room.Run(Context(t)); err != nil {
+		t.Errorf("the chat ended with %v, and said:\n%s", err, notes)
+	}
+}
+
+func TestSavedLinesWaitForASlowFirstContact(t *testing.T) {
+	t.Parallel()
+	bob := Join(t, Found(t).Invite())
+	bob.Node.Sleep()
+	bob.Say("left behind")
+	room, notes := typing(bob, false, func() {})
+	time.AfterFunc(meetingSpell+time.Second, bob.Node.Wake)
+	if room.SendSaved(Context(t)); bob.Status().Outbox > 0 {
+		t.Errorf("it has given up, and said:\n%s", notes)
+	}
+}

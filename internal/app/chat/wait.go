@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"time"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
 )
 
-// meetingSpell is long enough to link to a member in reach, even on a poor network.
-const meetingSpell = 3 * time.Second
+// meetingSpell is long enough to link to a member in reach, even on a poor network. longMeeting also outlasts the opening of
+// a tunnel. It is for a chat that can do nothing alone, and whose next run would fare no better.
+const meetingSpell, longMeeting = 3 * time.Second, 10 * time.Second
 
 // arrive gives a pipe a moment to catch up, so that its lines follow what the others have said and History
 // applies to what it fetched. If no member is in reach it goes on without.
@@ -19,7 +21,11 @@ func (r *Room) arrive(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.Wait)
 	defer cancel()
-	meeting, stopMeeting := context.WithTimeout(ctx, meetingSpell)
+	spell := meetingSpell
+	if r.Channel.Status().Role < skein.Writer {
+		spell = longMeeting
+	}
+	meeting, stopMeeting := context.WithTimeout(ctx, spell)
 	defer stopMeeting()
 	for s := range r.Channel.Watch(meeting) {
 		if len(s.Neighbours) > 0 {
