@@ -30,7 +30,7 @@ func (c *Channel) openOwned(stored folder.Records) {
 	}
 	c.owned = owned.Open(owned.Config{
 		Channel: c.id, Key: n.key, Codec: n.config.Codec, Rand: n.rand, Out: c.queue,
-		FS: n.config.FS, Commits: n.commits, Store: c.store, Graph: c.graph, Settings: &c.settings,
+		FS: n.config.FS, Commits: n.commits, Store: c.store, Graph: c.graph, Settings: &c.settings, Amend: c.amend,
 	}, (*services)(c), state, stored)
 	c.store.DiscountTries(state.VoidTries)
 	c.owned.UseInvite()

@@ -69,6 +69,8 @@ type Config struct {
 	Store    *store.Store
 	Graph    *causal.Graph
 	Settings *folder.Settings
+	// Amend has a change of those written.
+	Amend func(change func(*folder.Settings))
 }
 
 // Guard is one member's part in an owned channel. An open channel's is nil: it lets everybody write, and hides nothing.

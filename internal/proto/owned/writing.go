@@ -188,11 +188,20 @@ func (g *Guard) erase() {
 	for _, id := range unerased[g.erasing:] {
 		if pick := g.book.Erases(id); pick != nil {
 			g.config.Store.Redact(g.book.Posts(id), pick)
+			g.dropParts()
 		}
 	}
 	if g.erasing = len(unerased); !g.config.Store.Redacting() {
 		g.erasing = 0
 		g.book.Erased()
+	}
+}
+
+// dropParts deletes the stored starts of long bundles, which cannot be read to see whose texts they hold.
+func (g *Guard) dropParts() {
+	stored := g.config.Settings.Fleet.Thin
+	if thin := stored.Without(func(wire.ID) bool { return true }); thin != stored {
+		g.config.Amend(func(s *folder.Settings) { s.Fleet.Thin = thin })
 	}
 }
 

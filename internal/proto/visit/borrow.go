@@ -86,6 +86,7 @@ func (v *Visitor) dealsWithin(now mono.Time, limit time.Duration) bool {
 func (v *Visitor) Deals() bool { return v != nil && v.lingers }
 
 func (v *Visitor) tickLoans(now mono.Time) {
+	v.dropSpentParts()
 	if l := v.lending; l != nil && v.failing(l.seat) {
 		v.lending = nil
 	} else if l != nil && !l.walked {

@@ -61,6 +61,11 @@ func (v *Visitor) storedPart() (wire.ID, []byte) {
 	return stored.ID, stored.Start()
 }
 
+// dropSpentParts deletes those of bundles that have come another way, or been given up. Their texts must not outlast the log's.
+func (v *Visitor) dropSpentParts() {
+	v.noteThin(func(t *folder.Thin) { *t = t.Without(v.has) })
+}
+
 // takePart takes an answer to a fetch that holds one.
 func (v *Visitor) takePart(now mono.Time, p *pull, next part) {
 	id, had := v.storedPart()
