@@ -49,3 +49,21 @@ func TestLaterWakesKnowHowDenseTheBacklogIs(t *testing.T) {
 		t.Errorf("Bob has %d messages", len(bob.log))
 	}
 }
+
+func TestABranchUnderTheStartIsFetchedOverSeveralWakes(t *testing.T) {
+	for _, c := range []struct{ count, size, since int }{{1, 60_000, 5}, {3, 60_000, 3000}, {20, 5000, 5}} {
+		w := newWorld(t, 1)
+		ann, cay := w.sleeper(nil), w.sleeper(nil)
+		history := ann.chain(100+c.since, 10)
+		bob := w.sleeper(history)
+		bob.floor, bob.downlink = 100, 16_000
+		give(append(history, cay.chain(c.count, c.size)...), append(w.keepers, ann)...)
+		for range 15 {
+			give(ann.chain(1, 10), append(w.keepers, ann)...)
+			bob.wake(3 * time.Second)
+		}
+		if !bob.hasAllOf(ann) {
+			t.Errorf("%+v: Bob lacks %d messages", c, len(ann.log)-len(bob.log))
+		}
+	}
+}
