@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -87,7 +88,7 @@ func (m *Machine) countTime(now mono.Time) {
 	}
 	m.counted, m.unstored = m.counted+passed, m.unstored+passed
 	m.stored.Recovery.Canvassed += passed
-	if m.unstored >= max(time.Second, m.counted/3) || m.stored.Recovery.Canvassed >= canvassTime {
+	if m.unstored >= max(reviewEvery, m.counted/3) || m.stored.Recovery.Canvassed >= canvassTime {
 		m.unstored = 0
 		m.member.Store()
 	}
@@ -114,10 +115,35 @@ func (m *Machine) noteCompared() {
 	with, ended := m.member.Compared(m.round)
 	m.compared = m.compared || ended
 	for _, id := range with {
-		if r := &m.stored.Recovery; !r.KnowsLast && !slices.Contains(r.Compared, id) && m.member.CompareRolls(id) {
-			r.Compared = append(slices.Clip(r.Compared), id)
-			m.member.Store()
+		if m.wantsAnswerOf(id) && m.member.CompareRolls(id) {
+			m.noteAnswer(id)
 		}
+	}
+}
+
+func (m *Machine) wantsAnswerOf(id link.MemberID) bool {
+	return m.running() && !m.stored.Recovery.KnowsLast && !slices.Contains(m.stored.Recovery.Compared, id)
+}
+
+func (m *Machine) noteAnswer(id link.MemberID) {
+	m.stored.Recovery.Compared = append(slices.Clip(m.stored.Recovery.Compared), id)
+	m.member.Store()
+}
+
+// Appeal returns the mark that was drawn after the loss, and the members that keepers are to ask in its name.
+func (m *Machine) Appeal() (wire.FolderMark, []link.MemberID) {
+	ids, absent := m.Unanswered()
+	for _, c := range absent {
+		ids = append(ids, c.ID)
+	}
+	return m.stored.Mark, ids
+}
+
+// Testified takes the heads with which a member has answered that. It stands for a comparison once the log has them.
+func (m *Machine) Testified(by link.MemberID, heads []wire.ID) {
+	if m.wantsAnswerOf(by) && !slices.ContainsFunc(heads, func(id wire.ID) bool { return !m.member.Followed(id) }) {
+		m.noteAnswer(by)
+		m.member.ReviewIn(0)
 	}
 }
 

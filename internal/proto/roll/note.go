@@ -34,13 +34,7 @@ func (k *Keeper) BeginNote() []byte {
 		return nil
 	}
 	k.noting = noting{underWay: k.unnoted}
-	note := frame.Roll{Crowd: k.Crowd, Sender: k.Self}
-	for _, e := range k.Members {
-		if e.Tenure == frame.Staying {
-			note.Names = append(note.Names, e.Name)
-		}
-	}
-	return note.Append(nil)
+	return k.Testimony().Append(nil)
 }
 
 // EndNote takes the result of that commit.
