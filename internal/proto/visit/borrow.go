@@ -17,7 +17,7 @@ import (
 // landmarksAt is how many of its bundles of one height a visitor names to show what it has.
 const landmarksAt = 2
 
-// Loans mostly serve others. So a look waits only dealWait for them, and a Sync that has time left up to longestDeal.
+// Loans and testimonies mostly serve others. So a look waits only dealWait for them, and a Sync that has time left up to longestDeal.
 const dealWait, longestDeal = time.Second, 4 * time.Second
 
 // dealing is the state of that with one keeper, since its last answer to a look.
@@ -100,7 +100,7 @@ func (v *Visitor) tickLoans(now mono.Time) {
 		if d.call == nil && !d.taking && !d.refused {
 			v.dealWith(now, seat, named)
 		}
-		v.deal = v.deal || d.taking || d.call != nil && !v.failing(seat)
+		v.deal = v.deal || d.taking || d.call != nil && !v.failing(seat) || v.canvasses(seat)
 	}
 	if v.deal {
 		v.dealtAt = cmp.Or(v.dealtAt, now)

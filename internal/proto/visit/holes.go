@@ -67,7 +67,7 @@ func (d *Desk) look(now mono.Time, request *wire.Reader) []byte {
 		known = request.Uint64()
 	}
 	s := d.shelf.Summons()
-	s.Loans = d.noticeOfLoans(now)
+	s.Loans, s.Appeals = d.noticeOfLoans(now), d.appeals.stand(now)
 	summons, news := s.append(nil), d.holes().news(known)
 	if summons == nil && news != nil {
 		summons = wire.AppendIDs([]byte{0}, nil) // no flags, and no holders
