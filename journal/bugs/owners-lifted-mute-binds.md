@@ -12,4 +12,13 @@ No record that a moderator can sign does that. Nor can the owner's lift clear th
 | The owner's mutes are signed with a moderator's rank | A moderator of bd7c819, or a modified one, could lift them. |
 | The owner signs spare Grants beforehand, which name bans that moderators may yet sign | It covers a fixed number of bans, by the moderators of that day. Each ban would need a record with no list, which voids all of Bob's posts wherever it arrives first. And Bob could publish a spare himself. |
 
-The first is right for a format that may split a channel. Until then a clear refusal is better than members that disagree.
+No other way exists while members of bd7c819 reach the same verdicts. By their code:
+
+1. A mute that no moderator can lift must hold a Lower that the owner has signed, since only rank limits a Grant. Such a record stands for good.
+2. From then on Bob can write only under an owner's Grant that names it. An Invite has no list, and a moderator's Grant lacks the rank.
+3. A moderator's ban is a Lower that binds each Grant which does not name it. Only the owner can make it void, by a demotion.
+4. So the ban ends only by a record that the owner signs later, or has signed beforehand for that very ban.
+
+One of three must therefore go: the same verdicts as bd7c819, an owner's mute that binds moderators, or this case.
+
+The first way in the table is right for a format that may split a channel. Until then a clear refusal is better than members that disagree.
