@@ -77,7 +77,7 @@ func (a *app) tell() bool {
 }
 
 func (a *app) subscribe(m member, endpoint string) bool {
-	if a.did("subscribe ", endpoint); a.pushWorld.gateway.Accepts(push.Target{Endpoint: endpoint}) {
+	if a.did("subscribe ", endpoint); a.gateway.Accepts(push.Target{Endpoint: endpoint}) {
 		a.asked(endpoint)
 	}
 	return a.call(func(done func(error)) func() { return m.Subscribe(a.now, push.Target{Endpoint: endpoint}, done) }) == nil
@@ -106,7 +106,7 @@ func (a *app) act() bool {
 	case m.Channel == nil:
 		if !a.full {
 			a.did("join, still leaving: ", leaving != nil)
-			a.node.join(1)
+			a.join(1)
 		}
 	case !m.Visits() && !a.cutOff && !a.full && draw%2 == 0:
 		a.did("attach")
