@@ -30,3 +30,15 @@ and must push both or neither. So one of four things has to give.
 | **Pushes are back as soon as the network is** | They come back at the next wake, with what was missed in the last hour, or at the `Subscribe` that apps make at each start. |
 
 Within one run the same conflict is settled the other way. A `Resume` is the app's own call, and goes on although the node sleeps.
+
+## A lost folder against a second device
+
+A phone subscribes and sleeps. A new folder with its key then leaves, or sets an empty endpoint. If the phone lives, the next message must be pushed to it. If it was wiped, that must not be.
+A sleeping phone and a wiped one both send nothing, and the new folder knows of neither. So nobody can tell the two apart before that push, and no rule is right for both.
+
+| Option | Verdict |
+| --- | --- |
+| The end is for the whole key | Built at first, for an empty endpoint. It loses a living phone's pushes, and nothing tells its user. |
+| Go by the caller's address | Argued. Two devices share one at home, and one device has many. |
+| Push once more, and end the subscription unless a visit follows | Argued. The lost folder is still pushed, and an app that only shows its pushes loses the rest. |
+| **A device ends only its own** | Built. The needless pushes go to an app that is gone, until the gateway says so or for 90 days. |

@@ -51,11 +51,9 @@ type Told struct {
 	// Marked is true once the member's subscriptions have a push.Mark, which Heir goes into.
 	Marked bool              `json:"marked,omitempty"`
 	Heir   fleet.EndpointSum `json:"heir,omitempty"`
-	// Heard is true once they have taken any of those, and Had once one had an endpoint.
+	// Heard is true once they have taken any of those.
 	Heard bool `json:"heard,omitempty"`
-	Had   bool `json:"had,omitempty"`
-	// SweptAt is when the app ended all the key's subscriptions, and ResumedAt when it ended a pause. Both are serials, or 0 once told.
-	SweptAt   uint64 `json:"swept_at,omitempty"`
+	// ResumedAt is when the app ended a pause, as a serial, or 0 once told.
 	ResumedAt uint64 `json:"resumed_at,omitempty"`
 	// Muted is true if the last word that they have taken was a pause.
 	Muted bool `json:"muted,omitempty"`

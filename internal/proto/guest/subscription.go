@@ -36,7 +36,7 @@ type subscription struct {
 	barred, unmarked bool
 	// crowded is true if they have refused the last one because the key has too many devices.
 	crowded bool
-	// sweeping is true while the call that ends all the key's subscriptions waits. It then needs no clock to spare later ones.
+	// sweeping is true while the call that ends all the key's subscriptions waits. It is not owed afterwards, when it might end later ones.
 	sweeping bool
 	// doubted is true once a folder that is recovering has ceased to trust what it has stored of their state.
 	doubted bool
@@ -55,10 +55,9 @@ type subscription struct {
 func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	s, settings := &g.subscription, g.config.Settings
 	told, hasNone := &settings.Fleet.Told, target.Endpoint == "" && settings.Fleet.Subscription == nil
-	// A folder with nothing of its own to end means the key's subscriptions, as after the app was installed anew.
-	sweeps := hasNone && (s.crowded || !told.Heard && settings.FirstMark == nil && !g.config.Farewells.anyGuest((*Guest).hasSubscribed))
+	sweeps := hasNone && s.crowded // that is the only way to make room, since the other devices may be lost
 	if g.setSubscription(target); sweeps {
-		told.SweptAt, s.sweeping = push.SerialAt(g.member.Wall()), g.member.Visitor() != nil
+		s.sweeping = true
 	} else if hasNone && !told.Heard && settings.FirstMark != nil && len(settings.EarlierScopes) == 0 { // it may have forgotten an older version's
 		told.Heir = fleet.AnyEndpoint
 	}
@@ -116,10 +115,6 @@ func (g *Guest) Subscribed() bool {
 }
 
 func (g *Guest) channel() wire.ChannelID { return g.config.Channel }
-
-func (g *Guest) hasSubscribed() bool {
-	return g.config.Settings.Fleet.Subscription.Live() || g.config.Settings.Fleet.Told.Had
-}
 
 func (g *Guest) wantsPushes() bool { return g.config.Settings.Wish().Target != nil }
 
@@ -252,8 +247,8 @@ func (g *Guest) offerSubscription() {
 			g.conclude(err)
 		}
 	}
-	rider := push.Rider{Sweep: told.SweptAt}
-	if s.sweeping && told.SweptAt != 0 {
+	var rider push.Rider
+	if s.sweeping {
 		rider.Sweep = math.MaxUint64
 	}
 	if stored.Pending && !told.Earlier.Live() { // otherwise its app may be owed a push of those
@@ -304,6 +299,7 @@ func (g *Guest) conclude(err error) {
 	default:
 		taken := refusal == 0 && !errors.Is(err, g.config.ErrLeft)
 		s.ended, s.unmarked, s.crowded = taken && !settings.Fleet.Subscription.Live(), false, refusal == fleet.TooManyDevices
+		s.sweeping = false
 		g.config.Writer.Amend(func(*folder.Settings) { g.note(taken) })
 		g.member.StatusChanged()
 	}
@@ -318,20 +314,17 @@ func (g *Guest) note(taken bool) {
 		if told.Muted, told.Unended = g.subscription.muted, false; !stored.Subscription.Live() {
 			stored.Subscription = nil
 		}
-		if told.Heard, told.Had = true, g.hasSubscribed(); told.Heir == fleet.AnyEndpoint {
+		if told.Heard = true; told.Heir == fleet.AnyEndpoint {
 			told.Heir = 0
 		}
 	case g.config.Settings.Departing:
 		stored.Subscription, told.Unended = nil, true
 	default:
 		stored.FallBack()
-		if !stored.Pending {
-			told.SweptAt = 0
-		}
 		return
 	}
 	stored.Pending, told.Earlier, told.Overtaken, told.Older = false, nil, nil, nil
-	told.Unsure, told.SweptAt, told.ResumedAt = false, 0, 0
+	told.Unsure, told.ResumedAt = false, 0
 }
 
 func (g *Guest) endCalls(err error) {

@@ -44,18 +44,6 @@ func TestALateEndForTheKeySparesLaterSubscriptions(t *testing.T) {
 	w.expect(w.ann.keep("news"))
 }
 
-func TestAnEndForTheKeyOutlastsTheNextSubscription(t *testing.T) {
-	w := newPushWorld(t)
-	tablet := w.tablet()
-	tablet.subscribeOffline("", "tablet")
-	tablet.phone.cutOff = false
-	w.run(time.Minute)
-	w.ann.keep("news")
-	if w.expect(); len(w.taken["tablet"]) == 0 {
-		t.Error("the tablet gets no push")
-	}
-}
-
 func TestAResumeCountsFromItsCallAcrossARestart(t *testing.T) {
 	w := newPushWorld(t)
 	w.bob.pause(true)
@@ -163,15 +151,6 @@ func TestABackupHasTheFarewells(t *testing.T) {
 	if !found {
 		t.Error("it has none")
 	}
-}
-
-func TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits(t *testing.T) {
-	w := newPushWorld(t)
-	tablet := w.tablet()
-	tablet.phone.skew = -time.Hour
-	must(0, tablet.subscribe(""))
-	w.ann.keep("news")
-	w.expect()
 }
 
 func TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription(t *testing.T) {

@@ -68,6 +68,7 @@ func TestEachDeviceOfAKeyHasItsOwnPushes(t *testing.T) {
 		"it leaves":                  func(w pushWorld) { subscribed(w).quit() },
 		"it pauses":                  func(w pushWorld) { subscribed(w).pause(true) },
 		"it ends its own, and again": func(w pushWorld) { m := subscribed(w); must(0, errors.Join(m.subscribe(""), m.subscribe(""))) },
+		"it begins with an end":      func(w pushWorld) { must(0, w.tablet().subscribe("")) },
 		"it leaves with none":        func(w pushWorld) { w.tablet().quit() },
 		"it is on a visit": func(w pushWorld) {
 			tablet := w.tablet()
@@ -100,6 +101,7 @@ func TestAKeyHasSixteenDevicesAndANewFolderCanEndThem(t *testing.T) {
 		tablet.phone.Sleep(w.now)
 	}
 	last := w.tablet()
+	last.phone.skew = -time.Hour
 	if err := last.subscribe("last"); !errors.Is(err, fleet.TooManyDevices) {
 		t.Fatal(err)
 	}
