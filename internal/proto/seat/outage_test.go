@@ -83,3 +83,29 @@ func TestAKeeperThatHasPaidOnlyAnOldDebtStillLags(t *testing.T) {
 		t.Error("a rollback beside a lost disk goes unreported")
 	}
 }
+
+func TestAWitnessMayLoseTouchOnceTheEmptyKeeperHasHeardIt(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, a, b, c := trio(t)
+		w.run(time.Second)
+		a.seats, b.disk = nil, emptyDisk()
+		b.start()
+		if w.run(2 * time.Second); restarts {
+			c.start()
+		}
+		c.seats.Slept(w.now, time.Hour) // as after a step of its clock
+		w.run(2 * time.Second)
+		w.stalled = true
+		a.start()
+		w.run(2 * time.Second)
+		for _, k := range []*keeper{a, b} {
+			if status := k.seats.Status(w.now); (status.Stuck > 0) != restarts {
+				t.Fatalf("the witness has restarted: %v; %+v", restarts, status)
+			}
+		}
+		if w.stalled = false; !restarts {
+			w.run(3 * time.Second)
+			wantAgreed(t, a, b, c)
+		}
+	}
+}

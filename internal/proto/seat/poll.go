@@ -49,6 +49,8 @@ type reading struct {
 	standing
 	rumours []rumour
 	fenced  [fleet.Shards]fencing
+	// witnessed holds the shards in which any of its reports has called it abreast.
+	witnessed shardSet
 	// mending holds the channels in which it names damage.
 	mending []wire.ChannelID
 	ledger
@@ -131,7 +133,7 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	r.ready &= s.where(func(i fleet.Shard, _ *shard) bool { return p.seats.has(i) || p.ended && p.owing[i] == 0 })
 	r.whole, r.unused = s.where(s.whole), s.record.Unused
 	lagging := s.lagging()
-	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.vouched(i, sh) })
+	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.attested(i, sh) })
 	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
 	size := 0
@@ -207,6 +209,7 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 	}
 	if r.ended {
 		p.ended, p.standing, p.rumours = true, r.standing, r.rumours
+		p.witnessed |= r.abreast
 		s.noteTouch(now, sentAt, p)
 		s.advance(now)
 		s.coverAbsent(now, p)

@@ -238,6 +238,12 @@ func (s *Seats) whole(i fleet.Shard, sh *shard) bool { return s.record.Whole[i] 
 
 func (s *Seats) vouched(i fleet.Shard, sh *shard) bool { return s.record.Vouched[i] == sh.since }
 
+// attested reports whether what this disk's predecessor had kept is known to be at a sibling. One that has been abreast
+// since the loss, and has not restarted, still has it.
+func (s *Seats) attested(i fleet.Shard, sh *shard) bool {
+	return s.vouched(i, sh) || !s.whole(i, sh) && (sh.siblings[0].witnessed|sh.siblings[1].witnessed).has(i)
+}
+
 // advance takes each shard as far as what the siblings have told allows.
 func (s *Seats) advance(now mono.Time) {
 	for i := range fleet.Shard(fleet.Shards) {
@@ -263,7 +269,7 @@ func (s *Seats) advance(now mono.Time) {
 
 // sources returns siblings that have told all they hold, and that with this disk have every kept message. It may be none.
 func (s *Seats) sources(i fleet.Shard, sh *shard) []*peer {
-	told, whole, unused, witnessed := sh.told(), 0, 0, s.vouched(i, sh)
+	told, whole, unused, witnessed := sh.told(), 0, 0, s.attested(i, sh)
 	count := func(abreast, isUnused bool) {
 		if whole, witnessed = whole+1, witnessed || abreast; isUnused {
 			unused++
