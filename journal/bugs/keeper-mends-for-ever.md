@@ -7,4 +7,4 @@
 - **Rejected,** by argument. Passing the record at the siblings would make its sequel a head, and fail every `Sync`. Going by a failed search alone would excuse a sibling that is only out of reach.
 - **Tests.** `TestADamagedRecordThatWasNeverKeptStopsNoOtherKeeper` and `TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator` fail without the fix.
 - **Cost.** One byte for each channel in a report. If one holder of a kept message is rolled back while the other's copy is damaged, only the damaged keeper's status reports the loss. A keeper of an earlier release names no damage, and gives none up.
-- **Caused by this fix,** and since [fixed](accept-loss-fails-every-sync.md): every `Sync` failed after `accept-loss`.
+- **Left.** [Every `Sync` can fail after `accept-loss`](accept-loss-fails-every-sync.md), until the app gives the record up too.

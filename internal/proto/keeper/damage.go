@@ -3,7 +3,6 @@ package keeper
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -23,15 +22,9 @@ func (c *kept) damage() []wire.ID {
 	return ids
 }
 
-// GiveUpDamaged leaves a gap only where the record may have been kept. What follows any other was never kept either. Logged past
-// a gap it would become so, and no member's Sync could end without it.
 func (h *host) GiveUpDamaged() (in []wire.ChannelID) {
 	for _, c := range h.node.Channels() {
-		if !c.Mending() || len(c.Status().Missing) == 0 {
-			continue
-		}
-		backed, known := h.seats.Backed(h.node.Now(), c.ID())
-		if backed && c.DropDamaged(h.seats.View(c.ID()) != fleet.View{}) || known && !backed && c.GiveUp(h.node.Now()) == nil {
+		if c.Mending() && len(c.Status().Missing) > 0 && c.GiveUp(h.node.Now()) == nil {
 			in = append(in, c.ID())
 		}
 	}

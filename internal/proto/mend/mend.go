@@ -68,8 +68,6 @@ type Mender struct {
 	refilling, unoffered bool
 	// stalled is the lowest bundle in them that waits for something, or nil.
 	stalled *wire.Bundle
-	// dropping is true until all that waits in them has been passed over.
-	dropping bool
 	// orphans holds the saved messages that wait for something that the log has lost, lowest first.
 	orphans []*wire.Bundle
 }

@@ -3,7 +3,6 @@ package mend
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -11,14 +10,12 @@ import (
 func (m *Mender) TakeRemnants() {
 	taken := 0
 	stalled, more, err := m.Store.Refill(func(b *wire.Bundle) bool {
-		waits := slices.ContainsFunc(b.Cites, m.Held.Lacks)
-		if !m.Held.Holds(b.ID) && !waits {
+		if !m.Held.Holds(b.ID) && !slices.ContainsFunc(b.Cites, m.Held.Lacks) {
 			m.Member.KeepOwn(b)
 			taken++
 		}
-		return m.Store.Has(b.ID) || waits && m.dropping
+		return m.Store.Has(b.ID)
 	})
-	m.dropping = m.dropping && more
 	m.Member.RetryLaterIf(err)
 	if taken > 0 || more || stalled != m.stalled {
 		m.Member.ReviewIn(mendBatch)
@@ -27,21 +24,6 @@ func (m *Mender) TakeRemnants() {
 		m.Member.WatchGaps()
 	}
 	m.stalled, m.refilling, m.unoffered = stalled, taken > 0 || more || err != nil, more
-}
-
-// Drop goes on without the missing records that damage has taken, and leaves no gap. A first call cuts the log there. A later one
-// with sequels deletes all that then waits in the remnants. It reports whether it has done either.
-func (m *Mender) Drop(now mono.Time, missing []wire.ID, sequels bool) bool {
-	if at := slices.IndexFunc(missing, m.Store.IsDamaged); at >= 0 {
-		m.GaveUp(now, missing[at])
-		return true
-	}
-	if !sequels || m.refilling || m.stalled == nil {
-		return false
-	}
-	m.dropping = true
-	m.Member.ReviewIn(0)
-	return true
 }
 
 // SetAside reports whether id is, or may be, whole in the files that were set aside, so that it is no gap. What the first

@@ -202,13 +202,6 @@ func (m *Machine) GiveUp() {
 	m.SetKnowsLast(true)
 }
 
-// Abandon is GiveUp for a member that writes nothing, and so need not give up what is missing.
-func (m *Machine) Abandon() {
-	if m.GiveUp(); m.running() {
-		m.end()
-	}
-}
-
 // SetKnowsLast says whether the member may take the last message that it knows of for its last.
 func (m *Machine) SetKnowsLast(knows bool) {
 	if m.running() {

@@ -3,7 +3,6 @@ package seat
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -21,28 +20,6 @@ const (
 func (s *Seats) damaged(channel wire.ChannelID) []wire.ID {
 	ids := slices.Compact(slices.SortedFunc(slices.Values(s.host.Damaged(channel)), wire.ID.Compare))
 	return ids[max(0, len(ids)-mostDamaged):]
-}
-
-// noteDamage takes an entry of a sibling's feed.
-func (p *peer) noteDamage(e entry) {
-	p.mending = slices.DeleteFunc(p.mending, func(channel wire.ChannelID) bool { return channel == e.channel })
-	if len(e.damaged) > 0 {
-		p.mending = append(p.mending, e.channel)
-	}
-}
-
-// Backed reports whether both siblings are whole and undamaged in a channel, so that whatever was kept is at one of them.
-// Known is false while one of them is still telling what it holds.
-func (s *Seats) Backed(now mono.Time, channel wire.ChannelID) (backed, known bool) {
-	i := fleet.ShardOf(channel)
-	unsound := func(p *peer) bool {
-		return s.silent(now, p) || p.ended && (!p.whole.has(i) || slices.Contains(p.mending, channel))
-	}
-	if !s.Seated(channel) || slices.ContainsFunc(s.shards[i].siblings[:], unsound) {
-		return false, true
-	}
-	backed = len(s.shards[i].told()) == len(s.shards[i].siblings)
-	return backed, backed
 }
 
 // excuseDamaged lets the keeper count although it lacks a sibling's damaged records. It goes on fetching them.

@@ -51,8 +51,6 @@ type reading struct {
 	fenced  [fleet.Shards]fencing
 	// witnessed holds the shards in which any of its reports has called it abreast.
 	witnessed shardSet
-	// mending holds the channels in which it names damage.
-	mending []wire.ChannelID
 	ledger
 	annexLedger
 }
@@ -198,7 +196,6 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		s.unpack(p, got)
 	}
 	for _, e := range r.entries {
-		p.noteDamage(e)
 		s.owe(now, sentAt, p, e)
 		s.oweAnnex(now, p, e)
 	}
