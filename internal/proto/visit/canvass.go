@@ -228,7 +228,7 @@ func (d *Desk) canvass(now mono.Time, request session.Request, r *wire.Reader) f
 			a.testified = append(slices.DeleteFunc(a.testified, func(t testimony) bool { return t.by() == self }), given[at])
 		}
 		answer[0]++
-		answer = a.appellant.append(answer)
+		answer = a.append(answer)
 	}
 	d.answer(request, appendTestimonies(answer, own.testified))
 	return 0

@@ -253,6 +253,23 @@ func TestLoansPassADeadKeeper(t *testing.T) {
 	}
 }
 
+// At first Cy knows none of the heads that Bob names.
+func TestTwoHoldersLendTheirBranchesOfOneTrunk(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, trunk := w.expired(500, 200)
+	bob, cy := w.sleeper(nil), w.sleeper(trunk)
+	give(ann.chain(300, 200), ann)
+	give(cy.chain(3, 200), cy)
+	w.name(highest(ann.heads, cy.heads))
+	w.keepers[2].dead, cy.uplink = true, 32_000
+	for range fleet.Seats {
+		bob.wakeCold(3 * time.Second)
+		ann.wakeCold(5 * time.Second)
+		ann.wakeCold(5 * time.Second)
+	}
+	w.takeTurns(10, 3*time.Second, cy, bob)
+}
+
 // However many channels borrow, each keeps the start of its tray.
 func TestDrawnChannelsShareAKeepersRoom(t *testing.T) {
 	raw := make([]byte, wire.MaxBundle)
