@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,4 +101,27 @@ func TestAVisitorSearchesUnderAHeadThatHoldsNoMessage(t *testing.T) {
 			t.Fatal("nothing is reported")
 		}
 	}
+}
+
+func TestWhatWaitsAtAGapIsNotFetchedInEveryWake(t *testing.T) {
+	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
+		ann, bob, _, _ := w.pastRetention(engine.Settings{})
+		ann.wakeUp(false)
+		for range 40 {
+			ann.keep(strings.Repeat("x", 5000))
+		}
+		w.sleep(ann)
+		bob.TakeFromSibling(wire.Key{}, [][]byte{wire.NewSolo(ann.ID(), w.newNode().key, wire.Nonce{1}, []wire.ID{{Height: 42}}, nil).Raw}) // a second gap
+		bob.wakeFor(briefWake, false)
+		bytes := 0
+		w.hold = func(p packet) bool {
+			if p.to == bob.phone.addr {
+				bytes += len(p.data)
+			}
+			return false
+		}
+		if bob.wakeFor(briefWake, cold); bytes > 100_000 {
+			t.Errorf("the second wake gets %d bytes", bytes)
+		}
+	})
 }
