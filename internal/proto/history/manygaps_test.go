@@ -21,3 +21,13 @@ func TestSearchesThatHaveSpreadAllResumeAtOnce(t *testing.T) {
 	p.run(time.Second/2, nil)
 	p.same("searched for", a.Sought(len(ids)), ids)
 }
+
+func TestAResumedSearchWaitsOnlyForAKeeper(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.NeverHad, frame.NeverHad)
+	a.Resume(folder.Waits{Gaps: []folder.GapWait{{ID: at(5)[0], Unheld: time.Second}}})
+	a.Seek(p.now, at(5))
+	a.far[0].keeper, a.far[1].deaf = true, true
+	if p.run(time.Second, nil); a.Waits.Gaps[0].Unheld < 1250*time.Millisecond {
+		t.Errorf("a second's stay brings the wait from 1s to %v", a.Waits.Gaps[0].Unheld)
+	}
+}
