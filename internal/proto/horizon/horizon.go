@@ -65,6 +65,9 @@ func (h *Horizon) Append(b *wire.Bundle) (recognised bool, err error) {
 		}
 		return false, h.waiveFirst(w)
 	}
+	if h.givesUp(b) {
+		return false, ErrWaiving
+	}
 	if b.Contents.Low >= h.store.FetchFrom() {
 		return false, h.store.AppendExactly(b)
 	}
@@ -85,6 +88,13 @@ func (h *Horizon) Append(b *wire.Bundle) (recognised bool, err error) {
 	}
 	h.store.Recognise(b)
 	return true, nil
+}
+
+// givesUp reports whether b, or a message in it, is about to be reported as given up. It must then come after that, and be marked late.
+func (h *Horizon) givesUp(b *wire.Bundle) bool {
+	return slices.ContainsFunc(h.store.Unapplied(), func(w store.Waiver) bool {
+		return slices.ContainsFunc(w.Gaps, func(id wire.ID) bool { return id == b.ID || slices.Contains(b.Contents.Messages, id) })
+	})
 }
 
 // waiveFirst has the next commit store w, and refuses a bundle until then.
