@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/proto/need"
 )
 
 func TestSearchesThatHaveSpreadAllResumeAtOnce(t *testing.T) {
@@ -29,5 +30,15 @@ func TestAResumedSearchWaitsOnlyForAKeeper(t *testing.T) {
 	a.far[0].keeper, a.far[1].deaf = true, true
 	if p.run(time.Second, nil); a.Waits.Gaps[0].Unheld < 1250*time.Millisecond {
 		t.Errorf("a second's stay brings the wait from 1s to %v", a.Waits.Gaps[0].Unheld)
+	}
+}
+
+func TestASearchUnderWayIsANeedThoughKeepersHaveDeniedNothing(t *testing.T) {
+	p, a := newPlay(t, at(5), frame.NeverHad)
+	p.run(10*time.Second, nil)
+	var got, want need.List
+	a.Needs(&got)
+	if want.Add(need.Gap, true); got != want {
+		t.Errorf("the needs are %+v", got)
 	}
 }

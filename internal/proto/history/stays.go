@@ -60,8 +60,9 @@ func (h *History) spreadEarlier(g *gap) bool {
 	return !g.missing && g.wait.Unheld > 0 && contains(h.denied, g.id)
 }
 
-// Needs enters the searches for them.
+// Needs enters the searches for them, and those that have got somewhere on links: busy keepers deny nothing.
 func (h *History) Needs(list *need.List) {
+	list.Add(need.Gap, slices.ContainsFunc(h.list, func(g *gap) bool { return !g.missing && g.wait.Unheld > 0 }))
 	for _, id := range h.denied {
 		if at, known := h.find(id); !known {
 			list.Add(need.Gap, h.absent(id) && h.member.Blocks(id))
