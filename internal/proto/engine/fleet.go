@@ -47,6 +47,7 @@ func (c *Channel) loadFleet() { c.guest.LoadList() }
 
 func (s *services) DropFleet() {
 	s.visitor.Sleep(s.Now())
+	s.layover.Remove()
 	s.visitor, s.herald = nil, visit.Herald{}
 	(*Channel)(s).stay()
 	s.StatusChanged()

@@ -125,3 +125,15 @@ func TestWhatWaitsAtAGapIsNotFetchedInEveryWake(t *testing.T) {
 		}
 	})
 }
+
+func TestALongWakeRemovesTheNoteOfWhatIsParked(t *testing.T) {
+	w := newWorld(t)
+	_, bob, _, _ := w.pastRetention(engine.Settings{})
+	bob.wakeUp(true)
+	if w.run(briefWake); !bob.phone.notesParked() {
+		t.Fatal("a kill would lose what is parked")
+	}
+	if w.run(20 * time.Second); bob.phone.notesParked() {
+		t.Error("the note stays")
+	}
+}

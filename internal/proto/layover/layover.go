@@ -69,6 +69,17 @@ func (n *Note) Review(now mono.Time, awake bool) {
 	}
 }
 
+// Deadline returns when Review is next due. A note must not outlast its bundles, which may be redacted.
+func (n *Note) Deadline() mono.Time {
+	if n.awake && n.taken && n.exists {
+		return n.nextAt
+	}
+	return mono.Never
+}
+
+// Remove is for a member that will not call Review for now.
+func (n *Note) Remove() { n.write(false) }
+
 func (n *Note) bringBack(now mono.Time) {
 	raws, exists := folder.LoadParked(n.fs, n.channel)
 	if n.read, n.exists, n.taken, n.nextAt = true, exists, len(raws) == 0, now.Add(noteEvery); !n.taken {
