@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/long"
-	"kestrel.example/skein/internal/unmet"
 )
 
 var briefDrawing = Drawing{Size: 1, Brief: true, MockCiphers: true}
@@ -27,6 +26,10 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 		"cold wakes at high loss, with no keepers": {50084},
 		"parked bundles show few gaps at a time":   {56001960},
 		"the pass dies before the attach":          {51000347, 52001096},
+		"cold wakes lose what is parked":           {52000582, 55000090, 56001683, 56002404, 56002600},
+		"only a neighbour names a lost head":       {56002365},
+		"a receipt takes a meeting":                {56002020, 56002942},
+		"a keeper gets what is searched for":       {56000248},
 	} {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
@@ -36,24 +39,5 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 				}
 			})
 		}
-	}
-}
-
-func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
-	long.Skip(t)
-	t.Parallel()
-	for seed, story := range map[int64]string{
-		52000582: "newcomers with cold wakes pass dozens of expired branches, one search after another",
-		56000248: "a phone reports a message missing for 30 ms, 84 ms after a keeper has got it",
-		56001683: "at up to 34% loss, wakes of 2 s in 40 are too few to pass on all that has expired",
-		56002020: "not traced",
-		56002600: "not traced",
-		56002942: "not traced",
-		56002365: "no keeper has the channel, and a cold sleeper stays behind",
-		56002404: "the same, although one member is always awake",
-		55000090: "no keeper has the channel, and cold wakes that seldom overlap lose what they have parked",
-	} {
-		_, err := briefDrawing.Try(budgeted(t), seed)
-		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
 	}
 }
