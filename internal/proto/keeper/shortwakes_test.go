@@ -137,3 +137,24 @@ func TestALongWakeRemovesTheNoteOfWhatIsParked(t *testing.T) {
 		t.Error("the note stays")
 	}
 }
+
+func TestBusyKeepersDenyWhatIsAwaited(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	bob, cay := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})
+	w.sleep(cay)
+	for range 30 {
+		ann.keep(strings.Repeat("x", 60_000))
+	}
+	w.run(time.Minute)
+	w.sleep(ann, bob)
+	for _, k := range w.keepers {
+		k.SetKeeperUplink(0.001)
+	}
+	cay.wakeFor(briefWake, false)
+	lost := wire.ID{Height: 5}
+	bob.TakeFromSibling(wire.Key{}, [][]byte{wire.NewSolo(ann.ID(), w.newNode().key, wire.Nonce{1}, []wire.ID{lost}, nil).Raw})
+	if bob.wakeFor(briefWake, false); !slices.Contains(bob.Settings().Waits.Denied, lost) {
+		t.Error("no search follows")
+	}
+}
