@@ -97,6 +97,11 @@ func (h *Horizon) givesUp(b *wire.Bundle) bool {
 	})
 }
 
+// IsPast reports whether id was given up, and the lower messages which that has released are on disk.
+func (h *Horizon) IsPast(id wire.ID) bool {
+	return h.store.GivenUp(id) && !slices.ContainsFunc(h.store.Heads(), func(head wire.ID) bool { return head.Height < id.Height && h.store.Unsynced(head) })
+}
+
 // waiveFirst has the next commit store w, and refuses a bundle until then.
 func (h *Horizon) waiveFirst(w store.Waiver) error {
 	if !h.store.Waiving() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -22,4 +23,31 @@ func TestAMessageThatComesWhileItIsGivenUpIsMarkedLate(t *testing.T) {
 	if !slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Message.ID == photo.ID && e.Late }) {
 		t.Errorf("with the gaps %v, none of %d entries is the photo, marked late", ann.Status().Gaps, len(entries))
 	}
+}
+
+func TestASyncThatAGiveUpEndsCoversWhatThatReleases(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	bob := guestOf(ann, engine.Settings{})
+	ann.keep("welcome")
+	w.run(time.Minute)
+	w.sleep(bob)
+	second := wire.NewSolo(ann.ID(), w.newNode().key, wire.Nonce{1}, []wire.ID{ann.keep("first")}, nil)
+	ann.TakeFromSibling(wire.Key{}, [][]byte{second.Raw})
+	ann.Sync(w.now)
+	w.run(time.Second)
+	ann.keep("third")
+	w.sleep(ann)
+	w.expire()
+	bob.TakeFromSibling(wire.Key{}, [][]byte{second.Raw})
+	bob.wakeUp(false)
+	ticket := bob.Sync(w.now)
+	w.within(2*time.Minute, "the reports", func() bool { return len(bob.Status().Missing) == 2 })
+	must(0, bob.GiveUp(w.now))
+	bob.phone.onEvent = func(engine.Event) {
+		if bob.SyncedByKeepers(ticket) && !bob.Had(second.ID) {
+			t.Fatal("the Sync ends before the second message can be read")
+		}
+	}
+	w.within(time.Second, "the Sync", func() bool { return bob.SyncedByKeepers(ticket) })
 }
