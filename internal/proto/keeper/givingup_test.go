@@ -44,10 +44,12 @@ func TestASyncThatAGiveUpEndsCoversWhatThatReleases(t *testing.T) {
 	ticket := bob.Sync(w.now)
 	w.within(2*time.Minute, "the reports", func() bool { return len(bob.Status().Missing) == 2 })
 	must(0, bob.GiveUp(w.now))
-	bob.phone.onEvent = func(engine.Event) {
-		if bob.SyncedByKeepers(ticket) && !bob.Had(second.ID) {
-			t.Fatal("the Sync ends before the second message can be read")
-		}
+	w.run(step)
+	slow := bob.phone.BeginCommit(w.now)
+	if w.run(time.Second); bob.SyncedByKeepers(ticket) {
+		t.Fatal("the Sync ends before the second message can be read")
 	}
+	must(0, slow.Run())
+	bob.phone.FinishCommit(w.now, slow)
 	w.within(time.Second, "the Sync", func() bool { return bob.SyncedByKeepers(ticket) })
 }
