@@ -92,6 +92,6 @@ func (v *Visitor) resumed(from uint64) uint64 {
 // endDescent is called when no pass is needed.
 func (v *Visitor) endDescent() {
 	if v.descent = (descent{}); v.planned != (span{}) {
-		v.noteThin(func(t *folder.Thin) { t.From, t.Density, t.Part = 0, 0, folder.Part{} })
+		v.noteThin(func(t *folder.Thin) { t.Down, t.From, t.Density, t.Part = false, 0, 0, folder.Part{} })
 	}
 }

@@ -67,3 +67,20 @@ func TestABranchUnderTheStartIsFetchedOverSeveralWakes(t *testing.T) {
 		}
 	}
 }
+
+// Each wake's first pass brings only the head of the branch.
+func TestAShortPageDoesNotProveThatALineIsWide(t *testing.T) {
+	w := newWorld(t, 1)
+	ann := w.sleeper(nil)
+	history := ann.chain(20, 10)
+	bob, cay := w.sleeper(history), w.sleeper(history[:5])
+	give(append(history, cay.chain(1, 60_000)...), append(w.keepers, ann)...)
+	give(ann.chain(1, 10), append(w.keepers, ann)...)
+	bob.downlink = 16_000
+	for range 15 {
+		bob.wakeCold(3 * time.Second)
+	}
+	if !bob.hasAllOf(ann) {
+		t.Errorf("Bob lacks %d messages", len(ann.log)-len(bob.log))
+	}
+}

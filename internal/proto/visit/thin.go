@@ -52,14 +52,14 @@ func (v *Visitor) nextPage(from uint64) (room int, heights uint64) {
 
 // noteSlowPage is called while pages are on their way.
 func (v *Visitor) noteSlowPage(now mono.Time) {
-	if (!v.proven || v.walks()) && len(v.pulls) > 0 && now.Sub(v.pulls[0].askedAt) >= slowPage {
+	if !v.proven && len(v.pulls) > 0 && now.Sub(v.pulls[0].askedAt) >= slowPage {
 		v.noteThin(func(t *folder.Thin) { t.Down = true })
 	}
 }
 
 // notePage takes one that has come with so many bytes.
 func (v *Visitor) notePage(p *pull, bytes int) {
-	v.proven = v.proven || v.small == 0 && p.from.Height <= v.reached()
+	v.proven = v.proven || v.small == 0 && bytes >= farBytes && p.from.Height <= v.reached()
 	if v.small > 0 && bytes > 4*v.small { // it was one long message, and so would the next ones be
 		v.small = bytes * 3 / 2
 	}
@@ -67,13 +67,12 @@ func (v *Visitor) notePage(p *pull, bytes int) {
 	v.small = unlessUsual(2 * v.small)
 }
 
-// judgeLine follows a page or a part. The line counts as thin until a usual page has been of use, or a pass has ended. A far line
-// is soon given another try, since its pages are slow even if it is wide, and single ones leave it idle. The walk down a branch
-// takes many passes, and the next may meet a long bundle.
+// judgeLine follows a page or a part. The line counts as thin until a long, usual page has been of use, or no pass is left. A far line
+// is soon given another try, since its pages are slow even if it is wide, and single ones leave it idle.
 func (v *Visitor) judgeLine(bytes int) {
 	v.brought += bytes
 	wide := v.small > 0 && v.idleTrip >= farTrip && v.brought >= farBytes
-	if v.proven = v.proven || wide; wide || !v.walks() && (v.proven || len(v.pulls)+len(v.spans) == 0) {
+	if v.proven = v.proven || wide; v.proven {
 		v.noteThin(func(t *folder.Thin) { t.Down = false })
 	}
 }
