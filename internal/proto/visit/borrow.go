@@ -31,6 +31,8 @@ type dealing struct {
 	said    loanSlip
 	heard   loanAnswer
 	settled []wire.ID
+	// early is true if it has wished during a pass. It does so again afterwards, or a lender would send what that has brought.
+	early bool
 	// from is where its tray goes on.
 	from wire.ID
 	// holds is what the member can lend of what is wanted, and sought is true once the keeper has no further order for it.
@@ -115,8 +117,7 @@ func (v *Visitor) lacks() []wire.ID {
 	for seat, d := range v.dealings {
 		unkept = slices.Concat(unkept, d.heard.offered, v.summonses[seat].Unkept)
 	}
-	// During a pass, a lender would be asked for all that the pass has yet to bring.
-	if len(unkept) > 0 && (!v.member.Fetches() || v.Pulling()) {
+	if len(unkept) > 0 && !v.member.Fetches() {
 		unkept = nil
 	}
 	unkept = slices.DeleteFunc(append(unkept, v.under...), func(id wire.ID) bool { return id.Height < v.member.FetchFrom() })
@@ -161,7 +162,7 @@ func (v *Visitor) dealWith(now mono.Time, seat int, named []wire.ID) {
 		s.seeks = true
 	case d.due:
 		s.seeks = true
-	case lacksMore, len(s.offered) > 0 && len(d.said.offered) == 0:
+	case lacksMore, d.early && !v.Pulling() && len(named) > 0, len(s.offered) > 0 && len(d.said.offered) == 0:
 	case turn && len(d.said.named) > 0 && slices.ContainsFunc(settled, func(id wire.ID) bool { return !slices.Contains(d.settled, id) }): // that frees their room
 	default:
 		return
@@ -176,7 +177,7 @@ func (v *Visitor) dealWith(now mono.Time, seat int, named []wire.ID) {
 	}
 	s.from, s.holds = d.from, highest(d.holds, those(d.said.named, v.member.Settled))
 	d.said, d.settled, d.due, d.moves = s, settled, false, s.bytes >= longBundle || s.to != 0 || s.seeks && len(d.holds) > 0
-	d.said.load = load{}
+	d.said.load, d.early = load{}, len(named) > 0 && v.Pulling()
 	d.call = v.ask(now, seat, kindLoan, s.append(nil), func(then mono.Time, st standing, rest *wire.Reader) {
 		a := readLoanAnswer(rest)
 		if d.call, d.refused = nil, st.refusal != 0 || rest.Err() != nil; d.refused {

@@ -270,6 +270,16 @@ func TestTwoHoldersLendTheirBranchesOfOneTrunk(t *testing.T) {
 	w.takeTurns(10, 3*time.Second, cy, bob)
 }
 
+func TestAWishDoesNotWaitForAPass(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := refusedAuthor(w, fleet.Full, 1, 100)
+	ann.wakeCold(3 * time.Second)
+	give(bob.chain(5000, 2000), w.keepers...)
+	if bob.wakeCold(4 * trip); len(w.keepers[1].desk.loans.wanted()) == 0 {
+		t.Error("the keeper has not heard what Bob lacks")
+	}
+}
+
 // However many channels borrow, each keeps the start of its tray.
 func TestDrawnChannelsShareAKeepersRoom(t *testing.T) {
 	raw := make([]byte, wire.MaxBundle)
