@@ -11,15 +11,32 @@ func TestDrawnSeedsWithTunnels(t *testing.T) {
 	trySeeds(t, Drawing{Size: 1, Tunnels: true, Keepers: true, MockCiphers: true}, 60_001, *seeds/6)
 }
 
+var briefInTunnels = Drawing{Size: 1, Brief: true, Tunnels: true, MockCiphers: true}
+
+func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	for seed, story := range map[int64]string{
+		63188:    "beside full keepers, messages need a receipt",
+		63241:    "a phone must pass history that the others have passed",
+		63277:    "a phone must give the keepers its message",
+		72000345: "each wake's first page is short",
+	} {
+		if _, err := briefInTunnels.Try(budgeted(t), seed); err != nil {
+			t.Errorf("%s: %v", story, err)
+		}
+	}
+}
+
 func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		63188: "beside full keepers, messages stay unconfirmed although all members have them",
-		63241: "a phone never passes history that the others have passed",
-		63277: "a phone never gives the keepers its message",
+		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
+		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
+		72000379: "the only keeper that took a ticket is wiped, and the app does not repeat its unfinished attach",
 	} {
-		_, err := Drawing{Size: 1, Brief: true, Tunnels: true, MockCiphers: true}.Try(budgeted(t), seed)
+		_, err := briefInTunnels.Try(budgeted(t), seed)
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
 	}
 }
