@@ -56,3 +56,20 @@ func TestAFormerKeeperHandsOnThoughTheRetentionChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormerKeeperLetsGoOfWhatTheOthersHaveTrimmed(t *testing.T) {
+	w := newWorld(t)
+	former, fourth := w.keepers[2], w.newKeeper()
+	fourth.start()
+	ann := w.attached(1)
+	id := ann.keep("hello")
+	w.run(2 * time.Second)
+	ann.phone.Node, former.Node = nil, nil
+	w.run(10 * time.Second)
+	w.change(func(l *fleet.List) { must(0, l.Replace(former.listed().Key, fourth.listed())) })
+	w.change(func(l *fleet.List) { l.Policy.RetainAge = 10 * time.Second })
+	w.within(time.Minute, "the expiry", func() bool { return w.holders(1, id) == 0 })
+	w.change(func(l *fleet.List) { l.Policy.RetainAge = time.Hour })
+	former.start()
+	w.within(time.Minute, "the handing on", func() bool { return len(former.Channels()) == 0 })
+}

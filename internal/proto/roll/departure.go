@@ -320,7 +320,8 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	}
 	_, own := k.member.Limits()
 	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(own) || k.hidesLog(from)
-	if id := idOf(from); !h.declines {
+	// Among keepers, the fleet's retention has decided what the heir does not want.
+	if id := idOf(from); !h.declines || k.member.Keeps() && k.keeps(from) {
 		k.inherited = k.edition
 	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {
 		k.served = append(slices.DeleteFunc(k.served, func(old link.MemberID) bool { return k.find(old) == nil }), id)
