@@ -366,3 +366,25 @@ func BenchmarkRepeat(b *testing.B) {
 		}
 	}
 }
+
+func TestATrimmedTryCountsUnlessItsOwnGrantIsVoid(t *testing.T) {
+	p, void, good := newPoster(t), wire.GrantRef{1}, wire.GrantRef{2}
+	try := func(post byte, under wire.GrantRef) *wire.Bundle {
+		return p.add(wire.Draft{Tag: wire.Tag{post}, Under: under, Deps: p.Heads(), Payload: []byte("text")}.Sign(testChannel, testKey))
+	}
+	try(1, good)
+	try(2, void)
+	for range 20 {
+		p.fill(1)
+		must(t, errors.Join(p.Retain(Limits{Bytes: 50_000, UpTo: p.End().Index}), p.Flush()))
+	}
+	if p.restart(); p.First().Index < 2 {
+		t.Fatal("the tries are not trimmed")
+	}
+	p.DiscountTries(func(*wire.Message) []wire.GrantRef { return []wire.GrantRef{void} })
+	p.expect(try(1, good), true)
+	retry := try(2, good)
+	p.expect(retry, false)
+	p.DiscountTries(nil)
+	p.expect(retry, true)
+}

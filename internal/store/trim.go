@@ -67,10 +67,11 @@ func (job *trimJob) write(s *Store) error {
 	ids, runs := slices.Clone(job.past.Stubs.Loose), slices.Clone(job.past.Stubs.Runs)
 	for _, v := range job.targets {
 		lastOwn := -1
-		var its cut.Cut
+		its, grants := cut.Cut{}, past.Grants{}
 		found, err := s.rescan(&v.summary, func(record int, b *wire.Bundle, _ *logfile.Skips) {
 			if record < v.records {
 				its.AddBundle(b)
+				grants.Note(b)
 			}
 			if record < v.records && b.Publisher == s.options.Author && (!b.Solo() || b.ID.Height >= job.unconfirmedFrom) {
 				lastOwn = record
@@ -88,7 +89,7 @@ func (job *trimJob) write(s *Store) error {
 			break
 		}
 		if job.inPlace {
-			if err := job.addStub(s, &v, &found, its); err != nil && job.done == 0 {
+			if err := job.addStub(s, &v, &found, its, grants); err != nil && job.done == 0 {
 				return err
 			} else if err != nil {
 				job.targets = job.targets[:job.done]
@@ -105,7 +106,7 @@ func (job *trimJob) write(s *Store) error {
 			found.table.Records = found.table.Records[:v.records]
 		}
 		chains.Merge(its)
-		ids, job.past.Floor = found.table.AppendIDs(ids), max(job.past.Floor, top+1)
+		ids, job.past.Floor = append(ids, grants.List(found.table)...), max(job.past.Floor, top+1)
 		if found.blind > 0 {
 			unread, err := s.unreadIDs(&v.summary, &found)
 			if framed.Permanent(err) {

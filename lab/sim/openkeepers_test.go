@@ -9,7 +9,6 @@ import (
 func TestSeedsThatShowOpenBugsOfKeepers(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		701606: "a phone that trims is shown a first try after its retry, with no mark",
 	} {
 		_, err := Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}.Try(budgeted(t), seed)
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)

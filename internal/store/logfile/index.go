@@ -130,7 +130,7 @@ func (x *Index) Find(k *wire.ID) (int, bool, error) {
 
 // FirstWithPost returns the first record that logs post.
 func (x *Index) FirstWithPost(post *wire.PostID) (int, bool, error) {
-	if _, row := x.SearchPost(x.Segment.PostArray(), post); row != nil {
+	if _, row := x.SearchPost(x.Segment.PostArray(), post[:]); row != nil {
 		return int(binary.BigEndian.Uint16(row[wire.HashSize:])), true, nil
 	}
 	return 0, false, x.Err

@@ -61,8 +61,9 @@ func (x *Reader) Search(a Array, k *wire.ID) []byte {
 }
 
 // SearchPost returns the first row that starts with post and its rank, or nil.
-func (x *Reader) SearchPost(a Array, post *wire.PostID) (rank int, row []byte) {
-	return x.searchRows(a, post[:], true)
+// A post's first bytes will do, if all searches of the array give as many.
+func (x *Reader) SearchPost(a Array, post []byte) (rank int, row []byte) {
+	return x.searchRows(a, post, true)
 }
 
 func (x *Reader) searchRows(a Array, key []byte, filtered bool) (rank int, row []byte) {
@@ -94,8 +95,9 @@ func (x *Reader) RowWith(a Array, rank int, key []byte) []byte {
 }
 
 // filterKey returns what a filter takes of a key: its hash.
-func filterKey(key []byte) wire.ID {
-	return wire.ID{Hash: [wire.HashSize]byte(key[len(key)-wire.HashSize:])}
+func filterKey(key []byte) (id wire.ID) {
+	copy(id.Hash[:], key[max(0, len(key)-wire.HashSize):])
+	return id
 }
 
 // filter returns nil if a page is bad. That fails only the searches that need the page.

@@ -97,14 +97,17 @@ func (l ledger) Whole() paged.Range {
 	return paged.Range{File: l.File().FileKey, Offset: 0, Length: l.bytes()}
 }
 
-// Tries yields the IDs of the messages that l lists with a post. It stops at a page that fails, and pages keeps the error.
-func (l ledger) Tries(pages *paged.Reader, post *wire.PostID) iter.Seq[wire.ID] {
+// Tries yields the IDs of the matching messages that l lists. It stops at a page that fails, and pages keeps the error.
+func (l ledger) Tries(pages *paged.Reader, sought Sought) iter.Seq[wire.ID] {
 	return func(yield func(wire.ID) bool) {
-		for rank, row := pages.SearchPost(l.postArray(), post); row != nil; row = pages.RowWith(l.postArray(), rank, post[:]) {
+		start := sought.Post[:postStart]
+		for rank, row := pages.SearchPost(l.postArray(), start); row != nil; row = pages.RowWith(l.postArray(), rank, start) {
+			if rank++; !sought.Matches(logfile.Listed{Post: wire.PostID(row)}) {
+				continue
+			}
 			if id := paged.FixedID(pages.Row(l.Array(), rankInPostRow(row))); pages.Err != nil || !yield(id) {
 				return
 			}
-			rank++
 		}
 	}
 }
