@@ -198,6 +198,8 @@ type Verdict struct {
 	Erased bool `json:"erased"`
 	// Unknown is true if the node has yet to hear how the author was admitted. It has for each message that it has delivered.
 	Unknown bool `json:"unknown"`
+	// Repeat is true if the message was void for a time, and a retry is shown in its place. Hide it, even if it was shown before.
+	Repeat bool `json:"repeat,omitempty"`
 }
 
 // Judge returns the present verdict of a message, which need not be in the log. It reads only Post, Author and Under.
@@ -210,7 +212,9 @@ func (c *Channel) Judge(m Message) (v Verdict, err error) {
 }
 
 func (c *Channel) verdict(m *Message) Verdict {
-	return Verdict(c.inner.Judge(m.header()))
+	v := c.inner.Judge(m.header())
+	state, err := c.inner.Policy()
+	return Verdict{Void: v.Void, Erased: v.Erased, Unknown: v.Unknown, Repeat: err == nil && state.Replaced(m.header())}
 }
 
 func (m *Message) header() policy.Header {
@@ -234,10 +238,8 @@ func (c *Channel) mark(messages []Message) []Message {
 }
 
 func (c *Channel) markOne(m *Message) {
-	if state, err := c.inner.Policy(); err == nil && state.Replaced(m.header()) {
-		m.Repeat = true
-	}
 	v := c.verdict(m)
+	m.Repeat = m.Repeat || v.Repeat
 	if m.Void, m.Erased = m.Void || v.Void, m.Erased || v.Erased; m.Void || m.Erased || v.Unknown {
 		m.Payload = nil
 	}

@@ -87,7 +87,7 @@ func TestOnlyTheFirstTryThatStandsIsShown(t *testing.T) {
 	for range 2 {
 		Check(mod.Admin().SetRole(ctx, key, skein.Reader, skein.Keep()))
 		for i, id := range tries {
-			if m := Must(mod.Message(id)); m.Void || m.Repeat != (i != 1) {
+			if m := Must(mod.Message(id)); m.Void || Must(mod.Judge(m)).Repeat != (i == 0) || m.Repeat != (i != 1) {
 				t.Errorf("after a further mute, try %d has Void %v and Repeat %v", i+1, m.Void, m.Repeat)
 			}
 		}

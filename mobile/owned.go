@@ -75,8 +75,8 @@ func pageOfKeys(list func(skein.Key, int) ([]skein.Member, error), after string,
 // Invites returns a JSON array of the invites that still admit.
 func (c *Channel) Invites() (*Text, error) { return members(c.channel.Invites()) }
 
-// Verdict is what an owned channel's records say of a message. It stands if no field is true.
-type Verdict struct{ Void, Erased, Unknown bool }
+// Verdict is what an owned channel's records say of a message. Show it if no field is true.
+type Verdict struct{ Void, Erased, Unknown, Repeat bool }
 
 // Judge returns the present verdict of the message with those fields.
 func (c *Channel) Judge(post, author, under string) (verdict *Verdict, err error) {

@@ -117,7 +117,7 @@ def apply(change: Json) -> None:
             owe_again(post)
         else:  # a void pong may stand again before its successor is sent
             db.execute("UPDATE pongs SET post = key WHERE key = ? AND post IS NULL AND ping NOT IN (SELECT id FROM headers WHERE headers.post = key)", (post,))
-        if verdict["void"] or verdict["erased"]:
+        if verdict["void"] or verdict["erased"] or verdict.get("repeat"):
             db.execute("DELETE FROM messages WHERE id = ?", (message,))
         elif not db.execute("SELECT 1 FROM messages WHERE id = ?", (message,)).fetchone():
             store(fetch(message))

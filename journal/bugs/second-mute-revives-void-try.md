@@ -7,4 +7,4 @@
 - **Tests.** `TestOnlyTheFirstTryThatStandsIsShown`, seen to fail before; case `second_mute_shows_retry_twice`, whose app now heeds `Repeat` in what it reads again.
 - **Cost.** 20 bytes for each such try. Earlier versions neither sign nor heed the mark. A reader that comes later sees the text at the retry's place.
 - **Not chosen.** Keeping the try void would split the verdicts. Deciding by the log alone fails when the mute arrives before the retry, since the app has shown the first try by then.
-- **Left, and caused by this fix.** An app that showed the first try before a stale mute, and slept until after the second, gets the retry's text too (`sleeper_gets_replaced_try_twice`, found by a model that tested the fix). The fix stays, since the old bug hit every app that was awake. This is the third bug here, and the wrong rule is that `Repeat` is worked out from the present records, while what an app has shown depends on their history. A cure must store, with a retry, whether an earlier try counted when it was logged.
+- **Since.** This fix gave [an app that slept](sleeper-gets-replaced-try-twice.md) the text twice.

@@ -106,7 +106,8 @@ export class Room {
     const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });
     for (const [i, message] of known.entries()) {
       const [now, was] = [verdicts[i], message.verdict ?? message];
-      if (now.unknown || (now.void === Boolean(was.void) && now.erased === Boolean(was.erased))) continue;
+      const replaced = now.repeat && !message.repeat;
+      if (now.unknown || (!replaced && now.void === Boolean(was.void) && now.erased === Boolean(was.erased))) continue;
       Object.assign(message, now, now.void || now.erased ? { payload: "" } : await this.#get(`/messages/${message.id}`), { verdict: now });
       const shown = this.#shown(message.id);
       if (shown?.message === message) this.#redraw(shown);
