@@ -101,8 +101,7 @@ func TestTheLastLeaverWaitsUntilARestartedIntroducerHasItsMembersBack(t *testing
 	ann.sleep()
 	cat := s.join()
 	s.wait(2 * time.Minute)
-	s.introducer().halt()
-	(&introducerProgram{host: s.introducer(), entropy: rand.NewChaCha8([32]byte{1})}).start()
+	s.restartIntroducer()
 	ann.depart()
 	ann.wake()
 	cat.hears(2*time.Minute, id)
@@ -160,4 +159,77 @@ func TestASilentIntroducerHoldsASyncUpBrieflyAndVouchesForNothing(t *testing.T) 
 	bob.wake()
 	s.within(4*time.Second, "Bob's Sync ends", bob.sync())
 	s.expect(!bob.channel.IsWitness(bob.clock), "nobody has vouched")
+}
+
+func TestARestartedIntroducerVouchesForNoSync(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{noLoss: true})
+	ann, bob := s.pair()
+	ann.sleep()
+	bob.sleep()
+	s.wait(time.Minute)
+	s.restartIntroducer()
+	ann.wake()
+	bob.wake()
+	s.within(4*time.Second, "Bob's Sync ends", bob.sync())
+	s.expect(!bob.channel.IsWitness(bob.clock), "nobody has vouched")
+}
+
+func (s *story) restartIntroducer() {
+	s.introducer().halt()
+	(&introducerProgram{host: s.introducer(), entropy: rand.NewChaCha8([32]byte{1})}).start()
+}
+
+func TestADeadIntroducersLastRosterHoldsNoSyncUp(t *testing.T) {
+	t.Parallel()
+	for dead := range 2 {
+		s := newStory(t, setting{noLoss: true})
+		second := s.world.hosts[11]
+		(&introducerProgram{host: second, entropy: rand.NewChaCha8([32]byte{2})}).start()
+		s.invite.Introducers = append(s.invite.Introducers, second.socketAddr())
+		ann, bob := s.pair()
+		ann.say("last words")
+		s.allArrive(time.Minute)
+		ann.sleep()
+		bob.sleep()
+		cat := s.join()
+		s.wait(10 * time.Second)
+		cat.sleep()
+		s.wait(time.Minute)
+		ann.wake()
+		bob.wake()
+		s.within(20*time.Second, "Ann's Sync ends", ann.sync())
+		bob.sleep()
+		ann.sleep()
+		[]*host{s.introducer(), second}[dead].halt()
+		cat.wake()
+		s.expect(cat.discard() == nil, "Cat has left")
+		ann.wake()
+		bob.wake()
+		s.within(4*time.Second, "Ann's next Sync ends", ann.sync())
+		s.expect(ann.channel.IsWitness(ann.clock), "it is vouched for")
+	}
+}
+
+func TestAServerThatMetMembersInItsCutVouchesForNobodyOnItsReturn(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{true, false} {
+		s := newStory(t, setting{noLoss: true})
+		server, phones := asleepBesideServer(s, 3)
+		s.cut(server, phones[0], phones[1], phones[2])
+		s.wait(3 * time.Minute)
+		for _, p := range phones[:2] {
+			p.wake()
+			s.wait(2 * time.Second)
+			p.sleep()
+		}
+		if s.wait(time.Minute); returns {
+			s.heal()
+		}
+		phones[0].wake()
+		phones[0].sync()
+		s.within(5*time.Second, "a phone has reached it", func() bool { return len(server.status().Neighbours) > 0 })
+		s.wait(3 * time.Second)
+		s.expect(server.channel.IsWitness(server.clock) != returns, "it vouches only if its introducer may be dead, and that is back: %v", returns)
+	}
 }

@@ -42,9 +42,15 @@ func (g *Group) Headcount(now mono.Time, ended func()) bool {
 		for i := range r.visits {
 			r.visits[i].counted = false
 		}
-		g.hastenHeadcount(now)
+		g.HastenHeadcount(now)
 	}
 	return false
+}
+
+// JustListed reports whether each introducer has just sent a roster anyway, as at a join. That can save a headcount.
+func (g *Group) JustListed(now mono.Time) bool {
+	visits := g.rendezvous.visits
+	return len(visits) > 0 && !slices.ContainsFunc(visits, func(v visit) bool { return now >= v.freshUntil })
 }
 
 // TakingHeadcount reports whether one is under way.
@@ -63,16 +69,21 @@ func (g *Group) Registered() (contacts []link.Contact) {
 	})
 }
 
-// void is for a group that goes off the network, or whose clock has missed some time.
-func (c *headcount) void() { c.running, c.holdsUntil = false, 0 }
+// voidHeadcount is for a group that goes off the network, or whose clock has missed some time.
+func (r *rendezvous) voidHeadcount() {
+	r.headcount.running, r.headcount.holdsUntil = false, 0
+	for i := range r.visits {
+		r.visits[i].freshUntil = 0
+	}
+}
 
 // headcountAwaits reports whether a roster from that introducer is wanted.
 func (g *Group) headcountAwaits(v *visit) bool {
 	return g.rendezvous.headcount.running && !v.counted && g.registersWith(v)
 }
 
-// hastenHeadcount ends the pauses that an outage has left, and reports whether any introducer has yet to answer.
-func (g *Group) hastenHeadcount(now mono.Time) (awaits bool) {
+// HastenHeadcount ends the pauses that an outage has left, and reports whether any introducer has yet to answer.
+func (g *Group) HastenHeadcount(now mono.Time) (awaits bool) {
 	for i := range g.rendezvous.visits {
 		if v := &g.rendezvous.visits[i]; g.headcountAwaits(v) {
 			g.renew(now, v)
@@ -92,13 +103,13 @@ func (g *Group) countAnswer(now mono.Time, v *visit, answer *introducer.Answer) 
 	if v.expiresAt = now.Add(introducer.MemberLife); !v.wantRoster {
 		return
 	}
-	v.named = append(append(v.named[:0], answer.Seniors...), answer.Others...)
+	v.named, v.freshUntil = append(append(v.named[:0], answer.Seniors...), answer.Others...), v.askedAt.Add(headcountLife)
 	if !c.running || v.askedAt < c.beganAt || now.Sub(v.askedAt) > g.node.atPace(headcountLife)+v.slowness {
 		v.slowness = min(now.Sub(v.askedAt), openingLife)
 		return
 	}
 	v.counted, v.slowness, c.endsAt = true, 0, min(c.endsAt, now.Add(g.node.atPace(headcountGrace)))
-	if !g.hastenHeadcount(now) {
+	if !g.HastenHeadcount(now) {
 		c.endsAt = min(c.endsAt, now)
 	}
 }
@@ -106,6 +117,11 @@ func (g *Group) countAnswer(now mono.Time, v *visit, answer *introducer.Answer) 
 func (g *Group) tickHeadcount(now mono.Time) {
 	if c := &g.rendezvous.headcount; c.running && g.due(now, c.endsAt) {
 		c.running, c.holdsUntil = false, c.endsAt.Add(headcountLife)
+		for i := range g.rendezvous.visits {
+			if v := &g.rendezvous.visits[i]; !v.counted { // it would never say that they have left
+				v.named, v.freshUntil = nil, 0
+			}
+		}
 		c.ended()
 	}
 }

@@ -23,7 +23,7 @@ type deletion struct {
 // withdraw tells the introducers that the group is off. They hear the node's keep-alives for its other groups, and would
 // go on naming this member in place of those that are awake.
 func (g *Group) withdraw() {
-	g.rendezvous.headcount.void()
+	g.rendezvous.voidHeadcount()
 	for _, v := range g.rendezvous.visits {
 		if v.rank != 0 && v.unanswered == 0 { // an open request is repeated with its nonce
 			g.node.sendWithdraw(v.addr, introducer.Withdraw{Member: g.id, Nonce: v.nonce}, withdrawals)

@@ -81,6 +81,8 @@ type proof struct {
 	// met holds the members that have answered a server since it was back from a cut, at backAt. That is 0 unless it waits for more.
 	met    []*mesh.Peer
 	backAt mono.Time
+	// cutOff is true if no introducer has answered since that cut.
+	cutOff bool
 }
 
 func noProof() proof {
@@ -142,7 +144,7 @@ func (s *Syncer) lostLastLink(now mono.Time) {
 	s.LostTouch(now)
 	s.stayed, s.excused = before.stayed || before.witnessAt <= now, before.excused
 	if s.member.Public() && now.Sub(before.serverLostAt) > witnessAfter {
-		s.witnessAt, s.met, s.backAt = before.witnessAt, before.met, before.backAt
+		s.witnessAt, s.met, s.backAt, s.cutOff = before.witnessAt, before.met, before.backAt, before.cutOff
 	}
 }
 
@@ -155,10 +157,32 @@ func (s *Syncer) noticeCut(now mono.Time, newcomer *mesh.Peer) {
 		if s.met, s.backAt = nil, now; until != mono.Never {
 			until = until.Add(witnessAfter)
 		}
-		s.witnessAt, s.stayed, s.linkedAt = max(s.witnessAt, until), false, now
+		s.witnessAt, s.stayed, s.linkedAt, s.cutOff = max(s.witnessAt, until), false, now, until == mono.Never
 		s.Request(now)
 	}
+	if s.noticeReturn(now); s.cutOff && len(s.member.Peers()) == 1 { // this link may be the first sign that the cut is over
+		s.witnessAt = max(s.witnessAt, now.Add(introducerWait))
+		s.member.AskIntroducers()
+	}
 	s.inTouchAt = now
+}
+
+// noticeReturn starts a server's wait again once an introducer is back. It may have become a witness meanwhile, as it must if
+// they are dead, but by members that have since gone where it could not follow.
+func (s *Syncer) noticeReturn(now mono.Time) {
+	if !s.cutOff {
+		return
+	}
+	if _, until := s.member.CutOffAt(); until != mono.Never {
+		s.cutOff, s.witnessAt, s.met, s.backAt = false, until.Add(witnessAfter), nil, now
+		s.Request(now)
+	}
+}
+
+// HeardIntroducers is called when they have answered.
+func (s *Syncer) HeardIntroducers(now mono.Time) {
+	s.noticeReturn(now)
+	s.Reconsider(now)
 }
 
 // meet takes an answer that counts. Once every member has given one, a server has all that it can have missed in its cut,
@@ -222,7 +246,7 @@ func (s *Syncer) weigh(now mono.Time) {
 	}
 	doubt := NoDoubt
 	switch {
-	case s.hasWitness() || all && (sure || s.Witness(now)):
+	case s.hasWitness() || all && sure:
 		s.witnessAt = min(s.witnessAt, now)
 	case counted == 0 && !s.excused:
 		doubt = OnlyRecovering

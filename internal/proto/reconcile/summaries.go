@@ -32,7 +32,7 @@ type Member interface {
 	// Peers returns the links that are up, oldest first. Unreached reports whether further known members are being dialled.
 	Peers() []*mesh.Peer
 	Unreached() bool
-	// Everyone reports whether the neighbours are all the other members that anybody names. That is sure once the introducers have been heard.
+	// Everyone reports whether the neighbours are all the other members that anybody names. That is sure for a witness, or once the introducers have been heard.
 	Everyone() (all, sure bool)
 	// AbsentAmong reports whether each absent member had one of those links. That is known once the neighbours and introducers have named theirs.
 	AbsentAmong(former []*mesh.Peer) (all, known bool)
@@ -42,6 +42,8 @@ type Member interface {
 	MissesServer() bool
 	// CutOffAt returns when the member last lost all its introducers, or 0, and when one was back, or mono.Never.
 	CutOffAt() (at, until mono.Time)
+	// AskIntroducers has them tried at once.
+	AskIntroducers()
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
 	// Noting reports whether a new neighbour's name is on its way to the disk. AnswerHeld is called when it has got there.
@@ -273,6 +275,7 @@ func (s *Syncer) replyTo(got *frame.Summary) frame.Summary {
 // answer sends the page of heads that a question asks for. Pages ascend, so a head that stops being one between two
 // pages is covered by a higher head on a later page.
 func (s *Syncer) answer(now mono.Time, to *mesh.Peer, question *frame.Summary, also []wire.ID) {
+	s.noticeReturn(now)
 	extra, flags := s.member.Report(question.Top, question.Floor)
 	heads := slices.Concat(s.member.DurableHeads(), extra, also)
 	slices.SortFunc(heads, wire.ID.Compare)

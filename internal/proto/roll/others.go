@@ -18,16 +18,19 @@ func (k *Keeper) unmet() []link.Contact {
 	}
 	unmet := slices.DeleteFunc(k.member.Lost(), func(c link.Contact) bool { return k.AccountsFor(c.ID) })
 	for _, c := range k.member.Registered() {
-		if k.find(c.ID) == nil && !k.Gone(c.ID) && !slices.ContainsFunc(unmet, func(other link.Contact) bool { return other.ID == c.ID }) {
+		if k.isUnmet(c) && !slices.ContainsFunc(unmet, func(other link.Contact) bool { return other.ID == c.ID }) {
 			unmet = append(unmet, c)
 		}
 	}
 	return unmet
 }
 
-// AbsentAmong reports whether each member that may be absent had one of those links.
+func (k *Keeper) isUnmet(c link.Contact) bool { return k.find(c.ID) == nil && !k.Gone(c.ID) }
+
+// AbsentAmong reports whether each member that may be absent had one of those links. Of the unmet only the registered
+// count here: nobody would ever say that another has left, and each Sync would wait for it.
 func (k *Keeper) AbsentAmong(former []*mesh.Peer) bool {
-	return !k.Crowd && len(k.unmet()) == 0 && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
+	return !k.Crowd && !slices.ContainsFunc(k.member.Registered(), k.isUnmet) && !slices.ContainsFunc(k.Members, func(e folder.Enrolled) bool {
 		return k.misses(e) && !slices.ContainsFunc(former, func(p *mesh.Peer) bool { return idOf(p) == e.ID })
 	})
 }
