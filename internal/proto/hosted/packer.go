@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -21,6 +22,11 @@ const (
 	manyDeposits, jammedTrip = 25, time.Second
 	// With nobody to spread to, packing only makes the authors wait, as long as the log has no more than fewHeads.
 	fewHeads = 24
+	// A backlog outlasts every seat's turn, so all three would pack it, and every member fetch it three times. While more than
+	// backlog wait, each seat therefore has a share of the authors. The next steps in if none of those is packed for sharePatience.
+	backlog, sharePatience = wire.MaxMessages, 3 * time.Second
+	// After longestShared a message no longer waits for others, who may never get it.
+	longestShared = time.Minute
 )
 
 // Publisher is what a Packer needs of its channel.
@@ -37,14 +43,22 @@ type Publisher interface {
 type Packer struct {
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit
+	ids      map[wire.ID]bool
 	packAt   mono.Time
 	deposits flow.Meter
+	// leftAt is since when each seat's share of a backlog has waited for others in vain.
+	leftAt [fleet.Seats]mono.Time
+	// packedAt is when anybody last packed one of them.
+	packedAt mono.Time
 }
 
 type deposit struct {
 	*wire.Bundle
 	at mono.Time
 }
+
+// share returns the seat that packs it in a backlog.
+func (d deposit) share() int { return int(d.Publisher[0]) % fleet.Seats }
 
 // Turn is what decides when a keeper packs.
 type Turn struct {
@@ -72,17 +86,20 @@ func (p *Packer) Wanted(now mono.Time, l Load) bool {
 // Add takes a visitor's messages.
 func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
-		p.packAt = now.Add(leastPackWait)
+		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
 	}
-	for _, b := range messages[:min(len(messages), maxUnpacked-len(p.unpacked))] {
-		p.unpacked = append(p.unpacked, deposit{b, now})
+	if len(p.unpacked) <= backlog {
+		p.leftAt = [...]mono.Time{now, now, now}
+	}
+	for _, b := range messages {
+		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
+			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{b, now}), true
+		}
 	}
 }
 
 // Holds reports whether a message waits to be packed.
-func (p *Packer) Holds(id wire.ID) bool {
-	return slices.ContainsFunc(p.unpacked, func(d deposit) bool { return d.ID == id })
-}
+func (p *Packer) Holds(id wire.ID) bool { return p.ids[id] }
 
 // Deadline returns when Tick is next due.
 func (p *Packer) Deadline() mono.Time {
@@ -98,7 +115,20 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
 	if p.packAt = now.Add(wait / 4); turn.Syncing {
 		return
 	}
+	p.drop(func(d deposit) bool {
+		logged := channel.Logged(d.ID)
+		if logged {
+			p.leftAt[d.share()], p.packedAt = now, now
+		}
+		return logged
+	})
 	delay := 2 * wait * time.Duration(turn.Seat)
+	waiting, patience := len(p.unpacked), sharePatience+turn.Trip
+	shared := func(d deposit) bool { return waiting > backlog && now.Sub(d.at) < longestShared }
+	leaves := func(d deposit) bool {
+		before := (turn.Seat + fleet.Seats - d.share()) % fleet.Seats
+		return shared(d) && now.Sub(p.leftAt[d.share()]) < time.Duration(before)*patience
+	}
 	var messages []*wire.Bundle
 	taken, bytes, cites := map[wire.ID]bool{}, 0, 0
 	unmet := func(id wire.ID) bool { return !taken[id] && !channel.Logged(id) }
@@ -107,18 +137,31 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
 		if age < 0 || len(messages) == 0 && age < wait || bytes+len(d.Raw) > wire.MaxText/2 || cites+1+len(d.Cites) > wire.MaxMessages {
 			break
 		}
-		if unmet(d.ID) && !slices.ContainsFunc(d.Cites, unmet) {
+		if !leaves(d) && !slices.ContainsFunc(d.Cites, unmet) {
 			messages, taken[d.ID], bytes, cites = append(messages, d.Bundle), true, bytes+len(d.Raw), cites+1+len(d.Cites)
 		}
 	}
-	if len(messages) > 0 && !channel.Pack(messages) {
-		p.unpacked = nil
+	if len(messages) > 0 {
+		if p.packedAt = now; !channel.Pack(messages) {
+			p.unpacked, p.ids = nil, nil
+		}
 	}
-	p.unpacked = slices.DeleteFunc(p.unpacked, func(d deposit) bool {
-		overdue := len(messages) == 0 && now.Sub(d.at) > delay+depsWait
+	p.drop(func(d deposit) bool {
+		// What is parked stays alone for good. While a backlog moves, the deps are probably in it.
+		stalled := len(messages) == 0 && (!shared(d) || now.Sub(p.packedAt) > patience)
+		overdue := stalled && !leaves(d) && now.Sub(d.at) > delay+depsWait
 		if overdue {
 			channel.Park(d.Bundle)
 		}
-		return overdue || !unmet(d.ID)
+		return overdue || taken[d.ID]
+	})
+}
+
+func (p *Packer) drop(goes func(deposit) bool) {
+	p.unpacked = slices.DeleteFunc(p.unpacked, func(d deposit) bool {
+		if goes(d) {
+			delete(p.ids, d.ID)
+		}
+		return !p.ids[d.ID]
 	})
 }

@@ -1,6 +1,8 @@
 package hosted_test
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -54,5 +56,86 @@ func TestDepositWithoutItsDepsHoldsUpNoOtherAndIsParked(t *testing.T) {
 	}
 	if k.runUntil(3*time.Second, 0); !slices.Equal(k.parked, []*wire.Bundle{lacking}) {
 		t.Fatalf("it parks %d messages", len(k.parked))
+	}
+}
+
+// fleetLog is a log as one of three keepers has it. What a sibling packs takes a second to get there.
+type fleetLog struct {
+	now    mono.Time
+	packed map[wire.ID][]packing
+	seat   int
+	parked int
+}
+
+type packing struct {
+	seat int
+	at   mono.Time
+}
+
+func (l *fleetLog) Logged(id wire.ID) bool {
+	return slices.ContainsFunc(l.packed[id], func(p packing) bool { return p.seat == l.seat || l.now.Sub(p.at) >= time.Second })
+}
+
+func (l *fleetLog) Park(*wire.Bundle) { l.parked++ }
+
+func (l *fleetLog) Pack(messages []*wire.Bundle) bool {
+	for _, b := range messages {
+		l.packed[b.ID] = append(l.packed[b.ID], packing{l.seat, l.now})
+	}
+	return true
+}
+
+// backlogOf returns twenty messages of each of 200 authors. With replies, those of every other author follow the last of the one before.
+func backlogOf(replies bool) (backlog []*wire.Bundle) {
+	for author := range byte(200) {
+		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{author}, ed25519.SeedSize))
+		var deps []wire.ID
+		if replies && author%2 == 1 {
+			deps = []wire.ID{backlog[len(backlog)-1].ID}
+		}
+		for range 20 {
+			b := wire.NewSolo(wire.ChannelID{}, key, wire.Nonce{}, deps, []byte("hello"))
+			backlog, deps = append(backlog, b), []wire.ID{b.ID}
+		}
+	}
+	return backlog
+}
+
+func TestKeepersShareABacklogAmongThoseThatAreAlive(t *testing.T) {
+	for i, alive := range [][]int{{0, 1, 2}, {0, 1, 2}, {1, 2}, {0, 2}, {0, 1}, {2}} {
+		backlog, log := backlogOf(i == 0), &fleetLog{packed: map[wire.ID][]packing{}}
+		var packers [3]hosted.Packer
+		for _, seat := range alive {
+			packers[seat].Add(0, backlog)
+		}
+		for ; log.now < mono.Time(10*time.Second); log.now = log.now.Add(100 * time.Millisecond) { // a commit takes so long
+			for _, log.seat = range alive {
+				packers[log.seat].Tick(log.now, hosted.Turn{Seat: log.seat}, log)
+			}
+		}
+		copies := 0
+		for _, packings := range log.packed {
+			copies += len(packings)
+		}
+		if len(log.packed) != len(backlog) || copies > len(backlog)*5/4 || log.parked > 0 {
+			t.Errorf("seats %v pack %d of %d messages in %d copies, and park %d", alive, len(log.packed), len(backlog), copies, log.parked)
+		}
+	}
+}
+
+func TestABacklogThatOnlyOneKeeperHasIsPackedThoughItsSiblingsStayAtWork(t *testing.T) {
+	backlog, log := backlogOf(false), &fleetLog{packed: map[wire.ID][]packing{}}
+	own, others := backlog[:1000], backlog[1000:]
+	var packer hosted.Packer
+	packer.Add(0, own)
+	for _, b := range others {
+		log.packed[b.ID] = []packing{{}}
+	}
+	for ; log.now < mono.Time(80*time.Second); log.now = log.now.Add(time.Second) {
+		packer.Add(log.now, others)
+		packer.Tick(log.now, hosted.Turn{}, log)
+	}
+	if len(log.packed) != len(backlog) {
+		t.Errorf("%d are left", len(backlog)-len(log.packed))
 	}
 }
