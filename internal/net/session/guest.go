@@ -96,19 +96,44 @@ func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byt
 		if pending.fingerprint == mark {
 			pending.copies = 1
 		}
-	case e.overloaded(now):
-		e.turnedAway++
 	default:
-		hello, packet, seed := &greeting{fingerprint: mark, cameAt: now}, slices.Clone(packet), make([]byte, 32)
-		if _, err := io.ReadFull(e.config.Entropy, seed); err != nil {
-			return
-		}
-		e.greetings[mark.session], e.line = hello, append(e.line, hello)
-		e.config.Jobs.Start(offload.Job{
-			Run:  func() { hello.answer(e.self, bytes.NewReader(seed), packet) },
-			Done: func(now mono.Time) { e.admit(now, from, hello) },
-		})
+		e.takeHello(now, from, mark, packet)
 	}
+}
+
+func (e *Endpoint) takeHello(now mono.Time, from netip.AddrPort, mark fingerprint, packet []byte) {
+	overloaded := e.overloaded(now)
+	first := len(e.line) > 0 && len(e.guests) < maxGuests && e.jumpsLine(now, from)
+	if overloaded && !first {
+		e.turnedAway++
+		return
+	}
+	hello, packet, seed := &greeting{fingerprint: mark, cameAt: now}, slices.Clone(packet), make([]byte, 32)
+	if _, err := io.ReadFull(e.config.Entropy, seed); err != nil {
+		return
+	}
+	job := offload.Job{
+		Run:  func() { hello.answer(e.self, bytes.NewReader(seed), packet) },
+		Done: func(now mono.Time) { e.admit(now, from, hello) },
+	}
+	if first {
+		job.Run()
+		job.Done(now)
+		return
+	}
+	e.greetings[mark.session], e.line = hello, append(e.line, hello)
+	e.config.Jobs.Start(job)
+}
+
+// jumpsLine reports whether a hello is answered before those that wait, since it comes from a server that this one calls.
+// Keepers that do not hear each other push nothing, and soon keep nothing.
+func (e *Endpoint) jumpsLine(now mono.Time, from netip.AddrPort) (jumps bool) {
+	for server, c := range e.callers {
+		if server.Addr == from && now >= c.jumpAt {
+			c.jumpAt, jumps = now.Add(rarestBetweenServers), true
+		}
+	}
+	return jumps
 }
 
 func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {

@@ -37,3 +37,22 @@ func TestAServerWithTooManyHellosAnswersThoseThatItTakesInTime(t *testing.T) {
 		t.Errorf("%+v", load)
 	}
 }
+
+func TestAnOverloadedServerAnswersItsSiblingsHelloAtOnce(t *testing.T) {
+	l := newLine(1, link.Secure{})
+	sibling, e := l.ends[phone], l.ends[server]
+	greet := func(from netip.AddrPort) {
+		_, hello, _ := sibling.self.dial(sibling.config.Entropy, wire.KeyOf(keyOf(server)), sibling.self.key[:])
+		e.Receive(l.now, from, hello)
+	}
+	stranger := netip.AddrPortFrom(addrs[phone].Addr(), 9)
+	e.Call(l.now, &Call{To: Server{sibling.self.key, addrs[phone]}})
+	greet(stranger)
+	l.now = l.now.Add(2 * longestQueue)
+	for _, from := range []netip.AddrPort{stranger, addrs[phone], addrs[phone]} { // the last may be forged
+		greet(from)
+	}
+	if load := e.Load(); load != (Load{Sessions: 1, Handshakes: 1, TurnedAway: 2}) {
+		t.Errorf("%+v", load)
+	}
+}
