@@ -158,3 +158,37 @@ func TestBusyKeepersDenyWhatIsAwaited(t *testing.T) {
 		t.Error("no search follows")
 	}
 }
+
+func TestARedactionLeavesTheNoteOfWhatIsParkedAtOnce(t *testing.T) {
+	w := newOwnedWorld(t)
+	bob := w.sleeper()
+	post := w.mod.parkable()
+	w.sleep(w.mod)
+	bob.wakeUp(false)
+	bob.TakeFromSibling(wire.Key{}, [][]byte{post.Raw})
+	w.run(time.Second)
+	if w.sleep(bob); !bob.phone.notesParked() {
+		t.Fatal("nothing is noted")
+	}
+	w.mod.wakeUp(false)
+	w.redact(post)
+	w.run(time.Second)
+	w.sleep(w.mod)
+	bob.wakeUp(true)
+	if w.run(300 * time.Millisecond); bob.phone.notesParked() {
+		t.Error("the note stays")
+	}
+}
+
+// parkable returns a message that has expired at the keepers, with the one that it follows.
+func (m member) parkable() (post *wire.Bundle) {
+	m.keep("first")
+	m.phone.onEvent = func(e engine.Event) {
+		if e.Kind == engine.Published {
+			post = e.Bundle
+		}
+	}
+	m.keep("second")
+	m.phone.w.expire()
+	return post
+}

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/visit"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -27,6 +28,8 @@ const (
 type Member interface {
 	// Take verifies bundles that have come from a key, delivers or parks them, and then calls done.
 	Take(from wire.Key, raws [][]byte, done func(mono.Time))
+	// Papers returns nil in an open channel.
+	Papers() visit.Papers
 	// DiskLimit returns the most that the channel is to take, or 0.
 	DiskLimit() int64
 }
@@ -43,6 +46,8 @@ type Note struct {
 	// exists is true if there may be a file. Digest is that of its IDs, or 0 if they are unknown.
 	exists bool
 	digest uint64
+	// records is the digest of those that the file was last checked against.
+	records uint64
 	// Until nextAt, an awake member leaves it as it is.
 	nextAt mono.Time
 	// wokeAt is when the present wake began, if awake.
@@ -57,10 +62,10 @@ func New(fs disk.FS, channel wire.ChannelID, graph *causal.Graph, member Member)
 
 // Review is called at each tick, and as the member wakes or falls asleep.
 func (n *Note) Review(now mono.Time, awake bool) {
-	if !n.awake {
+	if !n.awake { // a sleeper's note stays wanted
 		n.wokeAt = now
 	}
-	due := awake && now >= n.nextAt || n.awake && !awake
+	due := awake && now >= n.nextAt || n.awake && !awake || n.outdated()
 	if n.awake = awake; awake && !n.read {
 		n.bringBack(now)
 	} else if due && n.taken {
@@ -71,10 +76,23 @@ func (n *Note) Review(now mono.Time, awake bool) {
 
 // Deadline returns when Review is next due. A note must not outlast its bundles, which may be redacted.
 func (n *Note) Deadline() mono.Time {
+	if n.outdated() {
+		return 0
+	}
 	if n.awake && n.taken && n.exists {
 		return n.nextAt
 	}
 	return mono.Never
+}
+
+// outdated reports whether a record may have redacted something in the file.
+func (n *Note) outdated() bool { return n.taken && n.exists && n.records != n.recordsNow() }
+
+func (n *Note) recordsNow() uint64 {
+	if papers := n.member.Papers(); papers != nil {
+		return papers.Digest()
+	}
+	return 0
 }
 
 // Remove is for a member that will not call Review for now.
@@ -99,7 +117,7 @@ func (n *Note) write(wanted bool) {
 			raws, digest = append(raws, raw), digest+id.Prefix()
 		}
 	}
-	if digest == n.digest && n.exists == (len(raws) > 0) {
+	if n.records = n.recordsNow(); digest == n.digest && n.exists == (len(raws) > 0) {
 		return
 	}
 	if n.exists, n.digest = len(raws) > 0, digest; folder.SaveParked(n.fs, n.channel, raws) != nil {
