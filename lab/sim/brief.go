@@ -98,10 +98,10 @@ func (f *keeperFleet) passIsDead() bool {
 	return !slices.ContainsFunc(f.pass.List.Keepers, func(k fleet.Keeper) bool { return slices.Contains(f.list.Keepers, k) })
 }
 
-// passForAttach returns the apps' pass. Only if that is dead, and phones wake so briefly that none may have attached the fleet in time, has the operator given them a new one.
-func (f *keeperFleet) passForAttach() fleet.Pass {
+// passForAttach returns the apps' pass. Only if that is dead, and the fleet is attached late or no keeper has had the channel, has the operator given them a new one.
+func (f *keeperFleet) passForAttach(channel wire.ChannelID) fleet.Pass {
 	pass := f.pass
-	if f.run.scenario.Sleep.Brief && f.passIsDead() {
+	if (f.run.chaos.AttachAt > 0 || f.run.scenario.Sleep.Brief && !f.rooms[channel].reached) && f.passIsDead() {
 		pass.List = f.list
 	}
 	return pass

@@ -46,14 +46,16 @@ func (c *chaos) probe(s *seat) {
 	_, _, unknown := s.channel.Send(m.mono(), "", nil, wire.ID{Height: last.id.Height})
 	refusal, recovering := errors.AsType[*engine.RecoveryError](unknown)
 	cutting := recovering && refusal.Cause == folder.CauseLog // a store that is closed for a cut proves nothing absent
+	explains := func(err error) bool {                        // a start whose sync has failed vouches for nothing
+		return c.spell.explains(err) || errors.Is(err, errSyncFailed) && s.channel.Status().DiskError != nil
+	}
 	switch {
 	case m.crashed:
-	case errors.Is(replayed, errSyncFailed) && s.channel.Status().DiskError != nil: // a start whose sync has failed vouches for nothing
-	case !c.spell.explains(replayed) && (replayed != nil || id != last.id || !saved):
+	case !explains(replayed) && (replayed != nil || id != last.id || !saved):
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
-	case !c.spell.explains(reused) && !errors.Is(reused, engine.ErrKeyReused):
+	case !explains(reused) && !errors.Is(reused, engine.ErrKeyReused):
 		panic(fmt.Sprintf("key %s with another payload: %v", key, reused))
-	case !c.spell.explains(unknown) && !cutting && !errors.Is(unknown, engine.ErrUnknownAnswer):
+	case !explains(unknown) && !cutting && !errors.Is(unknown, engine.ErrUnknownAnswer):
 		panic(fmt.Sprintf("an answer to a message that does not exist: %v", unknown))
 	}
 }

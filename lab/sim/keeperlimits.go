@@ -37,6 +37,7 @@ func (k *keeperHost) noteLimits(room *keptRoom) {
 		return
 	}
 	c := k.node.Channel(room.id)
+	room.reached = true
 	for _, d := range slices.Concat(k.fleet.unkept, k.fleet.kept) {
 		if c.First().Index > 0 && d.room == room && !room.expired.has(int(d.seq)) && c.Expired(d.id) {
 			room.expired.add(int(d.seq))
