@@ -43,10 +43,11 @@ func (h *Horizon) TakeExpired(id wire.ID, amend Amend) {
 }
 
 // NamedHeads is StoredHeads for a visit. A keeper adds the holes that its log does not cite, if members have had and trimmed them.
+// It also adds what had expired under a retention limit that has since been lifted.
 func (h *Horizon) NamedHeads(trims bool) []wire.ID {
 	heads := h.StoredHeads(trims)
 	for _, id := range h.store.Gaps() {
-		if h.keeps() && h.uncited(id) && h.IsHole(id) && !h.store.Unspread(id) {
+		if h.keeps() && h.uncited(id) && (h.IsHole(id) || id.Height < h.store.Floor()) && !h.store.Unspread(id) {
 			heads = withID(heads, id)
 		}
 	}
