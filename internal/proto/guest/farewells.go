@@ -116,7 +116,7 @@ func (f *Farewells) errands() (errands []*visit.Errand) {
 }
 
 // Await has a channel's keepers told of a pause, its end or a departure, even if the node sleeps. It calls done once
-// they have been, or do not answer. Done must not call the node.
+// they have been, or do not answer one that knows of no subscription. Done must not call the node.
 func (f *Farewells) Await(channel wire.ChannelID, done func()) (stop func()) {
 	c := &caller{channel, done}
 	f.callers = append(f.callers, c)
@@ -174,8 +174,10 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 		}
 	}
 	f.callers = slices.DeleteFunc(f.callers, func(c *caller) bool {
-		if f.anyGuest(func(g *Guest) bool { return g.channel() == c.channel && g.expectsAnswer() }) ||
-			slices.ContainsFunc(f.owed, func(w *farewell) bool { return w.Channel == c.channel && w.errand != nil && !w.errand.Stuck() }) {
+		if f.anyGuest(func(g *Guest) bool { return g.channel() == c.channel && g.owesWord() }) ||
+			slices.ContainsFunc(f.owed, func(w *farewell) bool {
+				return w.Channel == c.channel && w.errand != nil && (w.Known || !w.errand.Stuck())
+			}) {
 			return false
 		}
 		c.done()

@@ -157,10 +157,6 @@ func (g *Guest) mayOffer() bool {
 	return wish.Target == nil || wish.Muted == stored.Muted && wish.Target.Equal(stored.Target)
 }
 
-func (g *Guest) expectsAnswer() bool {
-	return g.owesWord() && (g.subscription.errand == nil || !g.subscription.errand.Stuck())
-}
-
 func (g *Guest) mustOffer() bool {
 	s, node := &g.subscription, g.config.Farewells
 	return g.owesWord() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || s.urgent && g.resumes())
