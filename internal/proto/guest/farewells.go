@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +18,11 @@ import (
 // A node that has quit a kept channel owes the keepers the end of its subscription. One that knows of none tells them too,
 // since its folder may be an old copy.
 
-// maxBidding is how many farewells are on their way at once. Each has its turn for biddingTurn while others wait.
+// maxBidding is how many farewells are on their way at once. Each has its turn for biddingTurn.
 const maxBidding, biddingTurn = 64, 10 * time.Second
+
+// After a turn in vain, a farewell rests for its age divided by restShare, since the fleet may be gone. A mere guess rests at least guessRest.
+const restShare, guessRest, longestRest = 16, 10 * time.Minute, time.Hour
 
 // upgradeWait is how soon keepers are asked again that did not know the call.
 const upgradeWait = 10 * time.Minute
@@ -45,6 +49,8 @@ type farewell struct {
 	beganAt mono.Time
 	// againAt is when keepers that did not know the call may have been upgraded.
 	againAt mono.Time
+	// restsUntil ends its rest. So does a sleep for one that is known, since a push may be what wakes the node.
+	restsUntil mono.Time
 }
 
 // caller waits for the keepers to be told of a channel's pushes.
@@ -64,6 +70,7 @@ func (f *Farewells) Load() {
 func (f *Farewells) add(stored folder.Farewell) {
 	if list, err := fleet.ParseList(stored.List); err == nil {
 		f.forget(stored.Channel)
+		stored.LeftAt = cmp.Or(stored.LeftAt, f.Wall().UnixMilli())
 		f.owed = append(f.owed, &farewell{Farewell: stored, list: list})
 	}
 }
@@ -162,12 +169,17 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 	if len(f.owed) > 0 {
 		online, bidding := f.awake || f.anyGuest(func(g *Guest) bool { return g.member.Awake() }), 0
 		for _, w := range slices.Clone(f.owed) {
-			switch {
-			case now < w.againAt:
-				f.due = min(f.due, w.againAt)
+			if w.Known && !online {
+				w.restsUntil = 0
+			}
+			switch at := max(w.againAt, w.restsUntil); {
+			case now < at:
+				f.due = min(f.due, at)
 			case online && bidding < maxBidding || f.awaited(w.Channel) && (online || w.Known):
 				bidding++
 				f.bid(now, w)
+			case !w.Known && w.errand != nil && w.errand.Stuck():
+				f.rest(now, w)
 			default:
 				w.hush()
 			}
@@ -212,12 +224,20 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 	case err != nil:
 		w.hush()
 		w.againAt, f.due = now.Add(upgradeWait), now
-	case len(f.owed) <= maxBidding:
-		f.due = min(f.due, w.errand.Deadline())
 	case now.Sub(w.beganAt) < biddingTurn:
 		f.due = min(f.due, w.errand.Deadline(), w.beganAt.Add(biddingTurn))
 	default:
+		f.rest(now, w)
 		f.forget(w.Channel)
 		f.owed, f.due = append(f.owed, w), now
 	}
+}
+
+func (f *Farewells) rest(now mono.Time, w *farewell) {
+	rest := min(f.Wall().Sub(time.UnixMilli(w.LeftAt))/restShare, longestRest)
+	if !w.Known {
+		rest = max(rest, guessRest)
+	}
+	w.hush()
+	w.restsUntil = now.Add(rest)
 }

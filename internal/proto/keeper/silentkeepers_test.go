@@ -19,3 +19,34 @@ func TestASleepersCallOutlastsASlowRadio(t *testing.T) {
 		w.expect()
 	}
 }
+
+func TestALeaverSeldomCallsAFleetThatIsGone(t *testing.T) {
+	for _, subscribed := range []bool{true, false} {
+		w := newPushWorld(t)
+		leaver, packets := w.bob, 0
+		if !subscribed {
+			leaver = w.attached(1)
+		}
+		for _, k := range w.seats {
+			k.Node = nil
+		}
+		leaver.throwAway()
+		leaver.phone.skew = 24 * time.Hour
+		leaver.phone.start()
+		w.run(time.Minute)
+		w.hold = func(p packet) bool {
+			if p.from == leaver.phone.addr {
+				packets++
+			}
+			return false
+		}
+		if w.run(5 * time.Minute); packets > 0 {
+			t.Errorf("subscribed: %v, and a day later it sends %d packets in five minutes", subscribed, packets)
+		}
+		leaver.phone.Sleep(w.now)
+		leaver.phone.Wake(w.now)
+		if w.run(time.Second); packets > 0 != subscribed {
+			t.Errorf("subscribed: %v, and after a wake it has sent %d packets", subscribed, packets)
+		}
+	}
+}
