@@ -125,6 +125,11 @@ func (w *way) Servers() (servers []fallback.Server, needs []fallback.Need, awake
 		}
 		if awake = len(needs)+len(keepers) > 0; awake {
 			servers, needs = slices.AppendSeq(convert(e.Directory.All(), introducer), maps.Values(keepers)), append(needs, called)
+			for _, name := range e.LeftIntroducers() {
+				if !slices.ContainsFunc(servers, func(s fallback.Server) bool { return s.Name == name }) {
+					servers = append(servers, fallback.Server{Name: name})
+				}
+			}
 		}
 	})
 	return servers, needs, awake

@@ -137,6 +137,8 @@ type Farewell struct {
 	List    []byte                      `json:"list"`
 	Unit    fleet.Unit                  `json:"unit"`
 	Heir    fleet.EndpointSum           `json:"heir,omitempty"`
+	// Introducers are the channel's, whose tunnels may be the only way to the keepers.
+	Introducers []string `json:"introducers,omitempty"`
 	// Known is false if the folder remembers no subscription.
 	Known bool `json:"known,omitempty"`
 	// LeftAt is in Unix milliseconds.
@@ -156,6 +158,7 @@ func (s *Settings) Farewell() *Farewell {
 	}
 	return &Farewell{
 		Channel: s.Secret.Channel(), List: s.Fleet.List, Unit: s.Unit(), Heir: s.Fleet.Marked().Heir, Known: s.Fleet.Subscription != nil || s.Fleet.Told.Unended,
+		Introducers: IntroducerTexts(s.Introducers, s.IntroducerNames),
 	}
 }
 

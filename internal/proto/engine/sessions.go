@@ -60,6 +60,9 @@ func (n *Node) route(from netip.AddrPort, packet []byte) {
 // Called returns the keepers whose answers the node waits for, in no order.
 func (n *Node) Called() []session.Server { return n.sessions().Called() }
 
+// LeftIntroducers is [guest.Farewells.Introducers].
+func (n *Node) LeftIntroducers() []string { return n.farewells.Introducers() }
+
 // hangUp ends the node's sessions, since it sleeps or may have another address.
 func (n *Node) hangUp(now mono.Time) {
 	if n.endpoint != nil {

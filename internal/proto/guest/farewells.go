@@ -122,6 +122,17 @@ func (f *Farewells) errands() (errands []*visit.Errand) {
 	return errands
 }
 
+// Introducers returns those of the farewells that are on their way.
+func (f *Farewells) Introducers() (names []string) {
+	for _, w := range f.owed {
+		if w.errand != nil {
+			names = append(names, w.Introducers...)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // Await has a channel's keepers told of a pause, its end or a departure, even if the node sleeps. It calls done once
 // they have been, or do not answer one that knows of no subscription. Done must not call the node.
 func (f *Farewells) Await(channel wire.ChannelID, done func()) (stop func()) {
