@@ -105,6 +105,9 @@ func appendAt(open func(string) (disk.File, error), name string, size int64, dat
 		return errors.Join(store.ErrDamaged, file.Close())
 	}
 	err = disk.InTurn([]disk.SyncFunc{func() error { return file.Truncate(size) }, func() error { return file.Append(data, nil) }, file.Sync})
+	if err != nil { // a later run would find bytes that no sync writes, and append after them
+		err = errors.Join(err, file.Truncate(size))
+	}
 	return errors.Join(err, file.Close())
 }
 
