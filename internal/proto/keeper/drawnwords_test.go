@@ -77,7 +77,7 @@ func (a *app) tell() bool {
 }
 
 func (a *app) subscribe(m member, endpoint string) bool {
-	if a.did("subscribe ", endpoint); a.gateway.Accepts(push.Target{Endpoint: endpoint}) {
+	if a.did("subscribe ", endpoint); a.Accepts(push.Target{Endpoint: endpoint}) {
 		a.asked(endpoint)
 	}
 	return a.call(func(done func(error)) func() { return m.Subscribe(a.now, push.Target{Endpoint: endpoint}, done) }) == nil
