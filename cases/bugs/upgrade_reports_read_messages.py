@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """usage: upgrade_reports_read_messages.py SKEIN FIRST [control], where FIRST is the release cbd3bc4.
-Under that release a member that keeps 300 kB sends a burst, and its app reads every message. Some stay in its outbox, stranded. Then both members are upgraded.
+Under that release a member that keeps 300 kB sends a burst while the other is down, and its app reads every message. Some stay in its outbox, stranded. Then both members are upgraded.
 Right (a gap is what the member may not get): the member reports no gap for a message that its app has read.
 With `control` it has no limit."""
 import os, sys
@@ -26,8 +26,10 @@ def case(net):
     def write(part):
         for i in range(700):
             sent.append(author.send(payload(f"{part}-{i}", 1500), f"{part}-{i}"))
-    net.spawn(follow), [t.join() for t in [net.spawn(write, part) for part in "wxyz"]]
-    until(lambda: author.status()["outbox"] == 0, 15), sleep(1), stop.append(1)
+    net.spawn(follow), other.kill(), [t.join() for t in [net.spawn(write, part) for part in "wxyz"]]
+    control or until(lambda: not author.has(sent[0]), 30, 1)
+    other.start(), author.join(other)
+    until(lambda: (s := author.status())["outbox"] == s["stranded"], 45), sleep(1), stop.append(1)
     if set(sent) - read or not control and not author.status()["stranded"]:
         raise RuntimeError("the app did not read all, or nothing is stranded: " + author.brief())
     before = author.brief()
