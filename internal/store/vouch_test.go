@@ -43,3 +43,17 @@ func TestSavedMessageThatFormat1TrimmedIsNoGap(t *testing.T) {
 	s.Recognise(saved)
 	same(t, "unverified", s.Unverified(), []wire.ID{saved.ID})
 }
+
+func TestWhatASavedMessageOfFormat1CitesIsNoGap(t *testing.T) {
+	s := open(t, memdisk.New(), 1)
+	s.past.Skip(10)
+	s.past.Forgotten.BlindFormat1(10)
+	message := func(height uint64, deps ...wire.ID) *wire.Bundle {
+		return (&wire.Message{ID: wire.ID{Height: height}, Author: wire.KeyOf(testKey), Deps: deps, Format1: true}).Alone()
+	}
+	confirmed := message(1)
+	saved := message(2, confirmed.ID)
+	must(t, s.Save(saved, ""))
+	s.Recognise(saved)
+	same(t, "gaps", s.WaiverFor(confirmed).Gaps, nil)
+}

@@ -162,3 +162,11 @@ func (o *Outbox) Holds(id wire.ID) bool {
 	_, found := slices.BinarySearchFunc(o.Bundles, id, func(b *wire.Bundle, id wire.ID) int { return b.ID.Compare(id) })
 	return found
 }
+
+// Format1Deps returns a copy of m's deps if it is a saved message of format 1. The member has had those, and that format kept no other proof.
+func (o *Outbox) Format1Deps(m *wire.Message) []wire.ID {
+	if !m.Format1 || !o.Holds(m.ID) {
+		return nil
+	}
+	return slices.Clone(m.Deps)
+}
