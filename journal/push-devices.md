@@ -43,6 +43,7 @@ So ends and pauses are tried during the app's call, for 2 s, and then only while
 The other ways to keep that promise are a `Resume` that fails offline, which breaks released apps, or pushes during a pause.
 
 A model that tested this second design found eleven more faults. Most were [words that came late](bugs/late-words-on-pushes.md).
+[A later decision](owed-wishes.md) took back a new folder's end for the whole key, and the resume of a node that is opened asleep.
 
 ## Recorded runs
 
