@@ -118,14 +118,15 @@ func (w *way) Servers() (servers []fallback.Server, needs []fallback.Need, awake
 			})
 		}
 		var called fallback.Need // as by an attach
-		for _, server := range e.Called() {
+		awaited, leftIntroducers := e.Called()
+		for _, server := range awaited {
 			if _, known := keepers[fleet.Keeper(server)]; !known {
 				called.Keepers = append(called.Keepers, keepers.add(fleet.Keeper(server), nil))
 			}
 		}
 		if awake = len(needs)+len(keepers) > 0; awake {
 			servers, needs = slices.AppendSeq(convert(e.Directory.All(), introducer), maps.Values(keepers)), append(needs, called)
-			for _, name := range e.LeftIntroducers() {
+			for _, name := range leftIntroducers {
 				if !slices.ContainsFunc(servers, func(s fallback.Server) bool { return s.Name == name }) {
 					servers = append(servers, fallback.Server{Name: name})
 				}
@@ -168,7 +169,8 @@ func troubled(e *engine.Node, c *engine.Channel) bool {
 	}
 	introducers := introducersOf(e, c)
 	if len(introducers) == 0 {
-		return len(keepersOf(c)) > 0 || stalled && len(e.Called()) > 0
+		awaited, _ := e.Called()
+		return len(keepersOf(c)) > 0 || stalled && len(awaited) > 0
 	}
 	return stalled || !slices.ContainsFunc(introducers, func(in directory.Introducer) bool { return in.State == mesh.Reachable })
 }

@@ -31,10 +31,7 @@ func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
 			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag,
-			Send: func(to netip.AddrPort, packet []byte) {
-				n.mesh.SentTo(to)
-				n.config.Out.Packet(to, packet, nil)
-			},
+			Send: func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
 		})
 	}
 	return n.endpoint
@@ -57,11 +54,10 @@ func (n *Node) route(from netip.AddrPort, packet []byte) {
 	}
 }
 
-// Called returns the keepers whose answers the node waits for, in no order.
-func (n *Node) Called() []session.Server { return n.sessions().Called() }
-
-// LeftIntroducers is [guest.Farewells.Introducers].
-func (n *Node) LeftIntroducers() []string { return n.farewells.Introducers() }
+// Called returns the keepers whose answers the node waits for, in no order, and the introducers of the left channels that it calls for.
+func (n *Node) Called() ([]session.Server, []string) {
+	return n.sessions().Called(), n.farewells.Introducers()
+}
 
 // hangUp ends the node's sessions, since it sleeps or may have another address.
 func (n *Node) hangUp(now mono.Time) {
