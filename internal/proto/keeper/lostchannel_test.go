@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/seat"
 )
@@ -15,15 +16,7 @@ import (
 func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
 	for name, refuse := range map[string]func(*world){
 		"quota": func(w *world) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 }) },
-		"loss": func(w *world) {
-			for _, k := range w.keepers {
-				k.wipe()
-			}
-			w.run(8 * time.Second)
-			for _, k := range w.keepers {
-				k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
-			}
-		},
+		"loss":  (*world).loseAll,
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -74,5 +67,33 @@ func TestVisitorsAreToldOfATrimmedHeadUnderTheKeepersFloor(t *testing.T) {
 		if ann.wakeFor(briefWake, true); wakes == 40 {
 			t.Fatal("nothing is reported")
 		}
+	}
+}
+
+func TestAHeadIsGivenAgainAfterALoss(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	bob := guestOf(ann, engine.Settings{})
+	w.run(time.Minute)
+	w.sleep(ann, bob)
+	head := wire.NewSolo(ann.ID(), w.newNode().key, wire.Nonce{1}, nil, nil)
+	bob.TakeFromSibling(wire.Key{}, [][]byte{head.Raw})
+	bob.wakeFor(briefWake, false)
+	bob.wakeFor(briefWake, false)
+	w.loseAll()
+	w.run(3 * time.Second)
+	must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
+	if bob.wakeFor(briefWake, false); w.holders(1, head.ID) < 2 {
+		t.Error("the keepers go without it")
+	}
+}
+
+func (w *world) loseAll() {
+	for _, k := range w.keepers {
+		k.wipe()
+	}
+	w.run(8 * time.Second)
+	for _, k := range w.keepers {
+		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
 	}
 }

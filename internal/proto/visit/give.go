@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -18,6 +19,8 @@ const longestGift = 10 * time.Second
 type giving struct {
 	// surplus holds the heads that are yet to be deposited, and deposited those that need not be again.
 	surplus, deposited []wire.ID
+	// depositedIn is the view for which that holds. Under another, the keepers may have lost them.
+	depositedIn fleet.View
 	// debtors holds the looks that have brought all, oldest first. All up to ended have given all too.
 	debtors []debtor
 	ended   Round
@@ -45,7 +48,10 @@ func among(sorted []wire.ID, id wire.ID) bool {
 }
 
 // beginGiving leaves out what is a head no more: a keeper has what follows it, or a later look finds that.
-func (v *Visitor) beginGiving(now mono.Time, d debtor) {
+func (v *Visitor) beginGiving(now mono.Time, d debtor, view fleet.View) {
+	if view != v.depositedIn {
+		v.deposited, v.depositedIn = nil, view
+	}
 	heads := v.member.Heads()
 	v.deposited = slices.DeleteFunc(v.deposited, func(id wire.ID) bool { return !among(heads, id) })
 	v.surplus = slices.DeleteFunc(d.heads, func(id wire.ID) bool { return !among(heads, id) || slices.Contains(v.deposited, id) })
