@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/long"
+	"kestrel.example/skein/internal/unmet"
 )
 
 var briefDrawing = Drawing{Size: 1, Brief: true, MockCiphers: true}
@@ -39,5 +40,19 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	for seed, story := range map[int64]string{
+		57033881: "phones adopt a fleet of which one keeper has the channel, and nobody attaches it again once that is wiped",
+		57040082: "no keeper has the channels of a fleet that the phones have adopted",
+		57040860: "under a full quota, a cold waker's messages stay unconfirmed at a member from now",
+		57031368: "with some timing, a member from now marks messages late a second before the entry that warrants it",
+	} {
+		_, err := briefDrawing.Try(budgeted(t), seed)
+		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
 	}
 }
