@@ -18,8 +18,11 @@ import (
 // allowance says that it is busy, and introduces the visitor to awake members that have offered to help.
 
 const (
-	// A keeper is busy while its packets wait for over longWait.
+	// A keeper is late while its packets wait for over longWait.
 	longWait = 40 * time.Millisecond
+	// From swampedWait it cannot even send what one channel may, and would begin no session for as long as visitors want pages.
+	// So each byte then counts swampedCost times.
+	swampedWait, swampedCost = 500 * time.Millisecond, 10
 	// offerLife is how long a desk holds an offer that nobody needs.
 	offerLife = time.Minute
 	// It holds up to maxOffers while somebody has asked for help within that time, and otherwise spareOffers.
@@ -34,7 +37,8 @@ type Allowance struct {
 	Unsent int
 	bucket flow.Bucket
 	// Until lateUntil, its packets have lately waited for its socket or its processor.
-	lateUntil mono.Time
+	lateUntil, swampedUntil mono.Time
+	lean                    flow.Bucket
 	// pools holds the loans of the desks that have any.
 	pools                     []*pool
 	lentParts, depositedParts halves
@@ -44,6 +48,9 @@ type Allowance struct {
 func (a *Allowance) Waited(now mono.Time, waited time.Duration) {
 	if waited > longWait {
 		a.lateUntil = now.Add(shortRest)
+	}
+	if a.swampedUntil = 0; waited > swampedWait { // one long wait among short ones soon passes
+		a.swampedUntil = a.lateUntil
 	}
 }
 
@@ -60,6 +67,12 @@ func (a *Allowance) Seeds(now mono.Time) int {
 // limit gives bundles about a third of the uplink, and leaves the rest to the stream, to deposits and to loss.
 func (a *Allowance) limit() flow.Limit {
 	rate := cmp.Or(a.Mbit, 1000) * 40e3
+	return flow.Limit{Rate: rate, Burst: rate / 5}
+}
+
+// whileLate is what is left of that while packets wait. With nothing, a crowd would ask in vain, and none of it become a helper.
+func (a *Allowance) whileLate() flow.Limit {
+	rate := a.limit().Rate / 8
 	return flow.Limit{Rate: rate, Burst: rate / 5}
 }
 
@@ -95,14 +108,19 @@ func (d *Desk) busy(now mono.Time, urgent bool) bool {
 	if urgent {
 		reserve = 0
 	}
-	return d.sent.Left(now, a.ofChannel()) <= 0 && (a.bucket.Left(now, a.limit()) <= reserve || float64(a.Unsent) > a.limit().Rate || now < a.lateUntil)
+	late := now < a.swampedUntil || now < a.lateUntil && a.lean.Left(now, a.whileLate()) <= 0
+	return d.sent.Left(now, a.ofChannel()) <= 0 && (a.bucket.Left(now, a.limit()) <= reserve || float64(a.Unsent) > a.limit().Rate || late)
 }
 
 // spend takes nothing on credit from the allowance, or many light channels would starve a heavy one for long.
 func (d *Desk) spend(now mono.Time, bytes int) {
 	a := d.keeper.Allowance()
-	d.sent.Take(now, a.ofChannel(), bytes)
 	a.bucket.Take(now, a.limit(), bytes)
+	a.lean.Take(now, a.whileLate(), bytes)
+	if now < a.swampedUntil {
+		bytes *= swampedCost
+	}
+	d.sent.Take(now, a.ofChannel(), bytes)
 }
 
 func (d *Desk) takeOffer(now mono.Time, request session.Request, t traits) {
