@@ -47,7 +47,9 @@ On twelve shared cores `peak_with_delay_jams` passed three runs of three, and se
 A network that passes half of what the stream needs still takes about five times as long as the load lasted. A third of the pages' bytes are bundles that the visitor has parked.
 A channel without keepers has no such way out.
 
-### A crowd still drains too slowly
+### A crowd still drained too slowly
+
+[A later attempt](starved-crowd.md) found out why.
 
 `crowd_stays_jammed` lacked 913,000 and 845,000 of about 5.5 million deliveries in two runs, and 4 and 13 pushes were over 30 s late (real, on twelve shared cores). We did not trace the pushes.
 
