@@ -1,0 +1,38 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+)
+
+func TestExpiredHistoryStaysGoneFromRefilledKeepersOnceAMessageFollows(t *testing.T) {
+	for wiped := range 4 {
+		w := newWorld(t)
+		ann := w.attached(1)
+		for range 40 {
+			ann.send("older news")
+		}
+		old := ann.keep("old news")
+		w.run(15 * time.Second)
+		ann.phone.Sleep(w.now)
+		w.change(func(l *fleet.List) { l.Policy.RetainAge = 30 * time.Second })
+		w.run(time.Minute)
+		for _, k := range w.keepers[:wiped] {
+			k.wipe()
+			w.run(time.Second)
+			w.within(5*time.Second, "the refill", k.ready)
+		}
+		ann = ann.reopened()
+		ann.phone.Wake(w.now)
+		for range 3 {
+			ann.keep("news")
+			w.run(5 * time.Second)
+		}
+		if slices.ContainsFunc(w.keepers, func(k *node) bool { return k.Channel(ann.ID()).Bundle(old) != nil }) {
+			t.Errorf("with %d refilled, it is back", wiped)
+		}
+	}
+}
