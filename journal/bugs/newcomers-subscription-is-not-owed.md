@@ -5,3 +5,4 @@
 - **Cause.** A member takes its fleet only from a neighbour, and counted debts only to a fleet that it had.
 - **Fix.** The subscription counts while the invite names keepers, or the join is not over. The error says to wake the channel. Subscribing at the invite's keepers was not built, since the channel may have another fleet by then.
 - **Test.** `TestANewcomerOwesItsSubscriptionBeforeItHasMetTheKeepers`, seen to fail.
+- **Then** another model found that under loss the fleet's name can come after the first sync (`newcomer_owes_nothing_before_fleet_is_heard`). It now counts for as long as `Subscribe` would wait for that. `TestANewcomerOwesItsSubscriptionWhileItMayYetHearOfAFleet`, seen to fail.

@@ -56,7 +56,7 @@ func (c *Channel) Owes() bool {
 }
 
 // OwedBesideOutbox is [guest.Guest.Owed].
-func (c *Channel) OwedBesideOutbox() int { return c.guest.Owed() }
+func (c *Channel) OwedBesideOutbox() int { return c.guest.Owed(c.ExpectsFleet(c.now()) > 0) }
 
 // ReachesOthers reports whether the member has a neighbour, or keepers that may yet answer.
 func (c *Channel) ReachesOthers() bool {

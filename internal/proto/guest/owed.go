@@ -43,9 +43,10 @@ func (g *Guest) Moderate(owner ed25519.PrivateKey, draft func(policy.Signer) ([]
 }
 
 // Owed counts those records, and a subscription, its pause or its end that the keepers have yet to take.
-func (g *Guest) Owed() int {
+// ExpectsFleet says that the member may yet hear of some.
+func (g *Guest) Owed(expectsFleet bool) int {
 	s := g.config.Settings
-	if g.owesWord() || g.awaitsKeepers() {
+	if g.owesWord() || g.awaitsKeepers() || expectsFleet && g.wantsPushes() {
 		return s.OwedRecords + 1
 	}
 	return s.OwedRecords

@@ -259,3 +259,17 @@ func TestANewcomerOwesItsSubscriptionBeforeItHasMetTheKeepers(t *testing.T) {
 	w.ann.keep("news")
 	w.within(5*time.Second, "the push", func() bool { return len(w.taken["cat"]) > 0 })
 }
+
+func TestANewcomerOwesItsSubscriptionWhileItMayYetHearOfAFleet(t *testing.T) {
+	w := newPushWorld(t)
+	cat, dan := w.join(2), member{phone: w.newNode()}
+	dan.phone.start()
+	dan.phone.Join(w.now, engine.Settings{Secret: secret(2), Invited: true, Members: []netip.AddrPort{cat.phone.addr}}, func(c *engine.Channel, err error) { dan.Channel = must(c, err) })
+	w.within(time.Minute, "the first sync", func() bool { return dan.Channel != nil && !dan.Settings().Joining })
+	if _ = dan.subscribe("dan"); dan.OwedBesideOutbox() != 1 {
+		t.Error("it owes nothing just after its first sync")
+	}
+	if w.run(5 * time.Second); dan.OwedBesideOutbox() != 0 {
+		t.Error("it owes something where there are no keepers")
+	}
+}
