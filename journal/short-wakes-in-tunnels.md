@@ -4,7 +4,7 @@
 
 | Seeds | What the trace of a phone that stays behind shows |
 | --- | --- |
-| 72000345 | [A short page passed for proof of a wide line](bugs/short-page-proves-line-wide.md). Fixed. |
+| 72000345 | [A short page passed for proof of a wide line](bugs/short-page-proves-line-wide.md). That is fixed. On a later build the seed fails again, with a phone's 240 ticket calls unanswered, which is not traced. |
 | 72000081, 72000176, 72000177, 72000228 | The tunnel takes 0.5-0.9 s to open, and at 20-37% loss each lost segment holds up all after it. A wake of 1.5-5 s then brings none to three answers in a row. |
 | 72000036 | The same at 17%. Loans reach it, but it never ends its search for three messages that others report missing. |
 | 72000379 | Only one keeper takes the ticket before the app is ended, and that keeper is then wiped. The simulated app sees a fleet, and never attaches again. |

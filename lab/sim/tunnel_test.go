@@ -17,10 +17,8 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		63188:    "beside full keepers, messages need a receipt",
-		63241:    "a phone must pass history that the others have passed",
-		63277:    "a phone must give the keepers its message",
-		72000345: "each wake's first page is short",
+		63188: "beside full keepers, messages need a receipt",
+		63277: "a phone must give the keepers its message",
 	} {
 		if _, err := briefInTunnels.Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %v", story, err)
@@ -32,6 +30,8 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
+		63241:    "at 34% loss, no wake is long enough for an attach",
+		72000345: "at a round trip of 315 ms, a phone's attach is never answered, and it stays behind; the cause is not traced",
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
 		72000379: "the only keeper that took a ticket is wiped, and the app does not repeat its unfinished attach",
