@@ -23,7 +23,7 @@ Each figure is one run. The case allows 180 s.
 | Keepers share a backlog by author, and answer each other's hellos first | 125 s | Each message was packed 1.1 times. A run on a crowded machine lacked over half after 135 s, and was stopped. |
 | The member leaves though its keepers are silent; nothing is parked while a backlog moves | 160 s | Beside a test suite |
 | A late keeper gives backlogs an eighth of its allowance | Not in time | 60% lacking, and 3 pushes late, on a crowded machine. It showed cause 3. |
-| **From a wait of 0.5 s, it gives a channel a tenth of its share** | 115 s, 135 s | Pages went at 11 MB/s, against 4 or 5 |
+| **From a wait of 0.5 s, it gives a channel a tenth of its share** | 115, 135 and 125 s | Pages went at 11 MB/s, against 4 or 5 |
 
 - **Sharing at first made more lone messages.** A keeper whose own share waited for a sibling's bundle parked it all. The log had 2,100 to 2,700 bundles, against 1,200 before and 1,500 now.
 - **Remembering a long wait for a second** cut the pages to between 2 and 4 MB/s, since single long waits are common. The next short one now ends it.
@@ -35,7 +35,7 @@ Each figure is one run. The case allows 180 s.
 A keeper pushes only within 4 s of a poll that a sibling has answered. While starved, the keepers' sessions died, and their new hellos were turned away with the phones'.
 In two runs no poll was answered for over 30 s. With siblings first, some were in four runs of five.
 
-Counting the wait in a keeper's socket as lag, so that sessions last longer, showed no gain, and was not kept. Three of those seven runs had it, and so did the run that was stopped.
+Counting the wait in a keeper's socket as lag, so that sessions last longer, showed no gain, and was not kept. Three of those seven runs had it, among them the one that was stopped.
 
 ## What is left
 
