@@ -227,19 +227,17 @@ func TestAPassThatArrivesVoidIsAChange(t *testing.T) {
 	}
 }
 
-// Until then, the key's messages might have been written under a grant that lifts the ban.
-func TestAPassWhoseGrantFollowsItsBanIsAChange(t *testing.T) {
+// Until then, the verdicts of the key's messages were unknown.
+func TestAPassThatFollowsItsBanIsAChange(t *testing.T) {
 	signer, member := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize)), ed25519.NewKeyFromSeed(slices.Repeat([]byte{2}, ed25519.SeedSize))
 	invite := record.Draft{Kind: record.Invite, Subject: wire.KeyOf(signer), Role: record.Writer}.Sign(wire.ChannelID{}, owner)
 	for _, pass := range []*record.Record{
 		record.Draft{Kind: record.Join, Under: invite.ID, Subject: wire.KeyOf(member)}.Sign(wire.ChannelID{}, signer, member),
 		record.Draft{Kind: record.Grant, Subject: wire.KeyOf(member), Role: record.Writer}.Sign(wire.ChannelID{}, owner),
-		record.Draft{Kind: record.Grant, Subject: wire.KeyOf(member)}.Sign(wire.ChannelID{}, owner), // it stands for a void join
 	} {
 		d := newDesk()
-		d.write(0, nil, record.Draft{Kind: record.Lower, Subject: pass.Subject}.Sign(wire.ChannelID{}, owner))
+		d.write(0, nil, invite, record.Draft{Kind: record.Lower, Subject: pass.Subject}.Sign(wire.ChannelID{}, owner))
 		d.write(0, nil)
-		d.Take(invite, false)
 		d.Take(pass, false)
 		d.write(2, nil)
 		d.read(t, at(1), 0, 2, pass.Subject[0])

@@ -122,31 +122,13 @@ func TestAModeratorCannotSignPastItsQuota(t *testing.T) {
 }
 
 // The app has the messages from before a rejoin or a restore, and the member list comes last.
-func TestABanAndARedactionCountBeforeTheAuthorsJoinHasCome(t *testing.T) {
-	c, sam := newCreator(t), wire.Key{1}
-	seat, invite := policy.Seat{Author: sam}, wire.Key{2}
-	kept, erased, spam := wire.PostID{1}, wire.PostID{2}, wire.PostID{3}
-	sign := func(draft func(policy.Signer) ([]record.Draft, error)) {
-		c.Check(c.guard.Moderate(nil, draft, c.Check))
-	}
-	sign(func(s policy.Signer) ([]record.Draft, error) {
-		drafts, err := s.Invite(invite, record.Writer)
-		seat.Under = drafts[0].Sign(c.Channel).ID.Ref()
-		return drafts, err
-	})
-	sign(func(s policy.Signer) ([]record.Draft, error) {
-		return s.Lower(sam, record.None, []wire.PostID{kept, erased})
-	})
-	sign(func(s policy.Signer) ([]record.Draft, error) { return s.Redact([]wire.PostID{erased}, nil) })
+func TestARedactionCountsBeforeTheAuthorsJoinHasCome(t *testing.T) {
+	c, sam, erased, other := newCreator(t), wire.Key{1}, wire.PostID{1}, wire.PostID{2}
+	c.Check(c.guard.Moderate(nil, func(s policy.Signer) ([]record.Draft, error) { return s.Redact([]wire.PostID{erased}, nil) }, c.Check))
 	c.settle()
-	for post, want := range map[wire.PostID]owned.Verdict{kept: {Unknown: true}, erased: {Erased: true}, spam: {Void: true}} {
-		if got := c.guard.Judge(policy.Header{Seat: seat, Post: post}); got != want {
+	for post, want := range map[wire.PostID]owned.Verdict{erased: {Erased: true}, other: {Unknown: true}} {
+		if got := c.guard.Judge(policy.Header{Seat: policy.Seat{Author: sam}, Post: post}); got != want {
 			t.Errorf("post %d is %+v, want %+v", post[0], got, want)
 		}
-	}
-	sign(func(s policy.Signer) ([]record.Draft, error) { return s.Revoke(invite, nil) })
-	c.settle()
-	if got := c.guard.Judge(policy.Header{Seat: seat, Post: kept}); !got.Void {
-		t.Errorf("after a revocation that has left its author out, a post is %+v", got)
 	}
 }

@@ -15,7 +15,7 @@ var errPassLost = errors.Join(store.ErrDamaged, errors.New("the record that admi
 // Verdict is what the records say of a message. It is zero in an open channel.
 type Verdict struct {
 	Void, Erased bool
-	// Unknown is true if its pass is not held, and no other record settles that it is hidden.
+	// Unknown is true if its pass is not held, and it is not redacted.
 	Unknown bool
 }
 
@@ -29,8 +29,7 @@ func (g *Guard) Judge(h policy.Header) Verdict {
 	if g.book.HasPass(h.Seat) {
 		return Verdict{Void: !stored.Stands(h), Erased: erased}
 	}
-	void := stored.VoidByAnyJoin(g.config.Channel, h)
-	return Verdict{Void: void, Erased: erased, Unknown: !void && !erased}
+	return Verdict{Erased: erased, Unknown: !erased} // a Redact spares only moderators, whose Grants are fetched first
 }
 
 // Policy returns the channel's records, for reading.

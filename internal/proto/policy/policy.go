@@ -94,7 +94,7 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	if s.signed[s.signer(a)] += len(r.Raw); r.Kind == record.Join {
 		j := &join{grant: a.grant, id: r.ID, subject: r.Subject, signatures: r.JoinSignatures()}
 		s.joins.add(j)
-		if s.joins.setStands(j, s.judge(j.grant, &j.id)) && !s.mutedAhead(r.Subject, j.grant) {
+		if s.joins.setStands(j, s.judge(j.grant, &j.id)) && !s.mutedUnder(r.Subject, j.grant) {
 			return nil
 		}
 		return []*record.Record{r}
@@ -107,7 +107,7 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	} else if r.Kind != record.Move {
 		s.about[r.Subject] = append(s.about[r.Subject], a)
 	}
-	if stands := s.rejudge(a); r.Kind == record.Grant && (!stands || r.Role == record.None || s.mutedAhead(r.Subject, a)) {
+	if stands := s.rejudge(a); r.Kind == record.Grant && (!stands || s.mutedUnder(r.Subject, a)) {
 		return []*record.Record{r}
 	}
 	if !a.stands || r.Kind != record.Lower && r.Kind != record.Redact {
@@ -131,6 +131,11 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 		}
 	}
 	return changed
+}
+
+// mutedUnder reports whether a Lower takes from a key the right to write that a grant gives.
+func (s *State) mutedUnder(key wire.Key, grant *act) bool {
+	return grant.Role >= record.Writer && s.roleFor(key, grant, nil) < record.Writer
 }
 
 // rejudge reports whether a has begun or ceased to stand.

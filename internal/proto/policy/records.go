@@ -120,11 +120,7 @@ func (s *State) withSigners(acts []*act) (papers []*record.Record) {
 
 // Without returns a state that judges one message as if the records that omit picks had not come.
 func (s *State) Without(h Header, omit func(*record.Record) bool) *State {
-	papers := slices.Concat(s.Papers(h.Author), s.Redactions(h.Post))
-	if !s.HasPass(h.Seat) {
-		papers = append(papers, s.withSigners(s.invitesUnder(h.Seat))...)
-	}
-	papers = slices.DeleteFunc(papers, omit)
+	papers := slices.DeleteFunc(slices.Concat(s.Papers(h.Author), s.Redactions(h.Post)), omit)
 	slices.SortStableFunc(papers, func(a, b *record.Record) int { return cmp.Compare(a.Tier(), b.Tier()) })
 	without := New(s.owner)
 	for _, r := range papers {
