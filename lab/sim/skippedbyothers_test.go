@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -36,4 +37,56 @@ func TestWhatWasGivenUpBesideANewcomerComesOnceItsHolderIsBack(t *testing.T) {
 		ann.restart()
 		dan.hears(2*time.Minute, lines...)
 	}
+}
+
+// pastAGap returns Dan, who has given up so many lines beside a newcomer. Their author is off, and so is Cay, who has only the later half.
+func pastAGap(s *story, limit int64, count, size int) (ann, cay, dan *person, lines []wire.ID, newest wire.ID) {
+	ann, dan = s.pair()
+	dan.retain(limit, 0)
+	dan.hears(time.Minute, ann.say("welcome"))
+	s.wait(time.Minute)
+	dan.kill()
+	for i := range count {
+		if lines = append(lines, ann.say(strings.Repeat("x", size))); i == count/2 {
+			s.wait(time.Minute)
+			cay = s.joinFromNow()
+		}
+	}
+	s.wait(time.Minute)
+	bob := s.joinFromNow()
+	newest = ann.say("hello")
+	bob.hears(time.Minute, newest)
+	cay.hears(time.Minute, newest)
+	ann.kill()
+	cay.kill()
+	dan.restart()
+	dan.hears(3*searchTime, newest)
+	s.wait(time.Hour)
+	return ann, cay, dan, lines, newest
+}
+
+func TestAGapThatTurnsUpPushesNoNewerMessageOut(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, _, dan, _, newest := pastAGap(s, 1<<20, 200, 30_000)
+	ann.restart()
+	s.throughout(5*time.Minute, "Dan has the newest line", func() bool {
+		_, err := dan.channel.Get(newest)
+		return err == nil
+	})
+}
+
+func TestAGapThatTurnsUpInPartIsNotMissingAgain(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, cay, dan, lines, _ := pastAGap(s, 100<<20, 200, 10_000)
+	cay.restart()
+	dan.hears(25*time.Second, lines[101:]...)
+	s.within(5*time.Second, "Dan is synced", func() bool { return dan.status().Synced })
+	s.wait(time.Hour)
+	s.expect(len(dan.missing) == 0, "nothing has been reported")
+	dan.kill()
+	dan.restart()
+	ann.restart()
+	dan.hears(2*time.Minute, lines...)
 }

@@ -48,6 +48,7 @@ func (a *actor) Stance(id wire.ID) frame.Stance { return cmp.Or(a.stances[id.Hei
 func (a *actor) Blocks(wire.ID) bool            { return !a.idle }
 func (a *actor) Start() uint64                  { return a.start }
 func (a *actor) Top() uint64                    { return 10 }
+func (a *actor) EndsStretch(wire.ID) bool       { return false }
 func (a *actor) Consents(wire.ID) bool          { return a.consents || a.joining }
 func (a *actor) GiveUpAfter() time.Duration     { return a.patience }
 func (a *actor) Wall() time.Time                { return time.Time{} }
@@ -148,7 +149,7 @@ func (p *play) run(limit time.Duration, stop func() bool) time.Duration {
 			if a.Deadline() <= p.now {
 				a.Tick(p.now)
 			}
-			a.GivenUp(a.givenUp())
+			a.GivenUp(p.now, a.givenUp())
 			for _, f := range a.out.Take() {
 				a.sent++
 				p.deliver(a, f)

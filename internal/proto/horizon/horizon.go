@@ -34,6 +34,9 @@ type Neighbours interface {
 
 // Horizon is one member's.
 type Horizon struct {
+	// SureRoom returns how large the log is sure to be let grow, or 0 for any size.
+	SureRoom func() int64
+
 	store      *store.Store
 	graph      *causal.Graph
 	held       *holdings.Holdings
@@ -49,7 +52,7 @@ type Horizon struct {
 
 // New returns the horizon of a store.
 func New(s *store.Store, graph *causal.Graph, held *holdings.Holdings, settings *folder.Settings, neighbours Neighbours) *Horizon {
-	return &Horizon{store: s, graph: graph, held: held, settings: settings, neighbours: neighbours}
+	return &Horizon{SureRoom: func() int64 { return settings.RetainBytes }, store: s, graph: graph, held: held, settings: settings, neighbours: neighbours}
 }
 
 // Append logs b, or counts it as delivered if it was trimmed here. Whatever that may leave undelivered is
@@ -75,7 +78,7 @@ func (h *Horizon) Append(b *wire.Bundle) (recognised bool, err error) {
 	if h.store.SkipsAncestors(b) {
 		w.LateUnder = max(w.LateUnder, b.ID.Height)
 	}
-	if w.Marks() {
+	if w.Gaps = append(w.Gaps, h.nextGaps(b)...); w.Marks() {
 		if err := h.store.ReadFault(); err != nil { // what seems to be lacking may be here
 			return false, err
 		}

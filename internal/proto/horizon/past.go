@@ -44,24 +44,6 @@ func (h *Horizon) stillLacks(id wire.ID) bool {
 	return h.store.GivenUp(id) && h.store.Lookup(id) == store.Absent
 }
 
-// Passed returns the latest gaps that are worth asking for. To a member all are: those who were in reach may have trimmed or
-// skipped what an absent one holds, and no height shows whether that was written before it joined.
-func (h *Horizon) Passed() []wire.ID {
-	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.stillLacks(id) || h.keeps() && !h.passed(id) })
-}
-
-// skips reports whether b is history that the member does not want. A gap has stood for all that it follows, so while one
-// that has turned up waits, lower history is wanted again, down to a start from now.
-func (h *Horizon) skips(b *wire.Bundle) bool {
-	if !h.store.InSkipped(b) {
-		return false
-	}
-	unwanted := h.keeps() || h.store.Old(b) || h.settings.FromNow && b.ID.Height < h.store.Waived().Start
-	return unwanted || !slices.ContainsFunc(h.store.Gaps(), func(gap wire.ID) bool {
-		return gap == b.ID || b.Find(gap) != nil || gap.Height > b.ID.Height && h.graph.Holds(gap)
-	})
-}
-
 // GaveUpUnspread reports whether id is passed, and was not given up as trimmed history. That says nothing to other members.
 func (h *Horizon) GaveUpUnspread(id wire.ID, trims bool) bool {
 	if h.keeps() {
