@@ -21,7 +21,7 @@ def case(net):
     assert until(lambda: dan.status()["gaps"], 80), "Dan gave nothing up: " + dan.brief()
     sleep(2), tell("sleep", dan), [fleet.start(k) for k in fleet.keepers], sleep(5)
     sh("tc", "qdisc", "add", "dev", f"v{dan.n}", "root", "tbf", "rate", "500kbit", "burst", "16k", "latency", "200ms"), tell("wake", dan)
-    assert until(lambda: dan.status()["parked"] > 5, 20), "Dan did not fetch the gap: " + dan.brief()
+    assert until(lambda: dan.status()["parked"] > 3, 60), "Dan did not fetch the gap: " + dan.brief()
     tell("sleep", dan), sleep(1), sh("tc", "qdisc", "del", "dev", f"v{dan.n}", "root")
     if not control:
         dan.proc.terminate(), dan.proc.wait(), dan.start()

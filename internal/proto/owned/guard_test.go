@@ -21,6 +21,7 @@ import (
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
+	"kestrel.example/skein/internal/unmet"
 )
 
 var ownerKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
@@ -131,4 +132,18 @@ func TestARedactionCountsBeforeTheAuthorsJoinHasCome(t *testing.T) {
 			t.Errorf("post %d is %+v, want %+v", post[0], got, want)
 		}
 	}
+}
+
+// The author's Join is void, and so never comes.
+func TestAStoredMessageOfAKeyThatARevocationHasShutOut(t *testing.T) {
+	c, invite, h := newCreator(t), wire.Key{2}, policy.Header{Seat: policy.Seat{Author: wire.Key{1}}}
+	c.Check(c.guard.Moderate(nil, func(s policy.Signer) ([]record.Draft, error) {
+		drafts, err := s.Invite(invite, record.Writer)
+		h.Under = drafts[0].Sign(c.Channel).ID.Ref()
+		return drafts, err
+	}, c.Check))
+	c.settle()
+	c.Check(c.guard.Moderate(nil, func(s policy.Signer) ([]record.Draft, error) { return s.Revoke(invite, nil) }, c.Check))
+	c.settle()
+	unmet.Bound(t, c.guard.Judge(h).Void, "its verdict is %+v, want void", c.guard.Judge(h))
 }
