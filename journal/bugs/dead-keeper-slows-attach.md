@@ -1,5 +1,8 @@
-# A dead keeper slows each attach under a quota (open)
+# A dead keeper slowed each attach under a quota
 
 - **Found by** a model that tested [our fix](refused-attach-takes-quota.md), at b6981daf (`dead_keeper_slows_every_attach`).
-- **How it shows** (real). In a fleet of over three, 10 of 15 attaches took 3.2 s, against at most 0.4 s before. All succeeded.
-- **Cause,** by the code. A keeper asks its siblings for room, and waits its full time even for one that has long been silent.
+- **How it showed** (real). In a fleet of over three, 10 of 15 attaches took 3.2 s, against at most 0.4 s before. All succeeded.
+- **Cause.** A keeper asks its siblings for room, and waited its full time even for one that had long been silent.
+- **Fix.** It does not ask one that it has not heard for 5 s.
+- **Test.** `TestAnAttachUnderAQuotaDoesNotWaitForAKeeperThatHasLongBeenDead`: 3.3 s without the fix (simulated).
+- **Cost.** None: a silent sibling was taken to have room anyway. An attach in the first 5 s after a death still waits.

@@ -56,7 +56,7 @@ func (k *Keeper) askForRoom(id wire.ChannelID, p *pass) *roomCheck {
 		}
 	}
 	for _, sibling := range k.List().Seats(id) {
-		if sibling.Key != k.node.Key() {
+		if sibling.Key != k.node.Key() && !k.seats.Silent(c.at, sibling.Key) {
 			c.cancels = append(c.cancels, (*host)(k).Call(sibling, slices.Concat([]byte{seat.KindRoom}, id[:], p.token), answered))
 		}
 	}

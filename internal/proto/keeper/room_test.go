@@ -49,3 +49,15 @@ func TestAnAttachUnderAQuotaNeedsOnlyTwoKeepers(t *testing.T) {
 		must(0, w.join(room+1).attach(w.pass(fleet.Admission{Account: "app", Channels: 5})))
 	}
 }
+
+func TestAnAttachUnderAQuotaDoesNotWaitForAKeeperThatHasLongBeenDead(t *testing.T) {
+	w := worldOfFive(t)
+	w.keepers[0].Node = nil
+	w.run(8 * time.Second)
+	for room := range byte(5) {
+		m, began := w.join(room+1), w.now
+		if must(0, m.attach(w.pass(fleet.Admission{Account: "app", Channels: 5}))); w.now.Sub(began) > time.Second {
+			t.Errorf("attach %d took %v", room, w.now.Sub(began))
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // A start needs both siblings, so with one keeper dead a restart of another would stop the shard. The two that run
@@ -36,6 +37,11 @@ func (g Generation) isFence() bool { return g.Count > 0 && g.Salt == 0 }
 
 func (s *Seats) silent(now mono.Time, p *peer) bool {
 	return p != s.self && now.Sub(p.heardAt) > fenceAfter
+}
+
+// Silent reports whether a keeper of the list has long gone unheard.
+func (s *Seats) Silent(now mono.Time, key wire.Key) bool {
+	return s.silent(now, s.peers[s.list.Index(key)])
 }
 
 // vouchedFor reports whether a sibling has lately shown that this keeper is not fenced, so that it cannot be for as long again.
