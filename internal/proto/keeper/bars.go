@@ -15,7 +15,7 @@ const reviewEvery = 250 * time.Millisecond
 // bars is what a channel was last told.
 type bars struct {
 	// phones is true while an owned channel may lack a ban. Links is then true too, unless it needs one to a sibling, since a
-	// link that it only kept quiet on would hold up the phone's Sync.
+	// link that it only kept quiet on would hold up the phone's Sync. It is also true while the channel is half attached.
 	phones, links bool
 	// trims is true while its retention may have been lifted.
 	trims bool
@@ -50,6 +50,17 @@ func (k *Keeper) reviewAll(now mono.Time) {
 	}
 }
 
+// halfAttached reports whether this may be the only keeper that an attach has reached. A link would tell the members of the fleet,
+// so no app would repeat the attach, and the loss of one folder would undo it for good. A channel that has had a message or a
+// neighbour is past that. In an owned one the members wait for the fleet's Grant, which follows two keepers' answers.
+func (k *Keeper) halfAttached(c *kept) bool {
+	if c.owned || c.End().Index > 0 || k.seats.Replicated(c.ID()) {
+		return false
+	}
+	roll := c.Settings().Roll
+	return len(roll.Members) == 0 && !roll.Crowd
+}
+
 func (k *Keeper) review(now mono.Time, c *kept) {
 	id := c.ID()
 	// One that has lost the seat is a member like any other, and needs links to leave.
@@ -57,7 +68,7 @@ func (k *Keeper) review(now mono.Time, c *kept) {
 	if !uninformed {
 		c.linksForRecords = false
 	}
-	if next := (bars{uninformed, uninformed && !c.linksForRecords, !k.seats.ListHolds(now, id)}); next != c.bars {
+	if next := (bars{uninformed, uninformed && !c.linksForRecords || k.halfAttached(c), !k.seats.ListHolds(now, id)}); next != c.bars {
 		c.bars = next
 		c.Bar(next.phones, next.links)
 	}

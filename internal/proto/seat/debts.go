@@ -76,6 +76,7 @@ func (s *Seats) Changed(now mono.Time, channel wire.ChannelID) {
 
 // Closed says that a channel is no longer on the keeper's disk.
 func (s *Seats) Closed(now mono.Time, channel wire.ChannelID) {
+	delete(s.replicated, channel)
 	if s.feed.remove(channel); s.Seated(channel) {
 		s.Lost(now, channel)
 	}
@@ -95,9 +96,15 @@ func (s *Seats) shares(p *peer, channel wire.ChannelID) bool {
 	return p.seats.has(fleet.ShardOf(channel)) && s.feed.has(channel)
 }
 
+// Replicated reports whether another keeper has shown, in this run, that it has a channel of one of this keeper's seats.
+func (s *Seats) Replicated(channel wire.ChannelID) bool { return s.replicated[channel] }
+
 // owe takes an entry of a sibling's feed.
 func (s *Seats) owe(now, sentAt mono.Time, p *peer, e entry) {
 	i := fleet.ShardOf(e.channel)
+	if s.Seated(e.channel) {
+		s.replicated[e.channel] = true
+	}
 	d := p.debts[e.channel]
 	if d == nil {
 		if !s.Seated(e.channel) || !s.lacks(e.channel, e.heads) && !s.awaitsCut(e.channel, e.damaged) {

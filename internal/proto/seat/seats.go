@@ -118,6 +118,8 @@ type Seats struct {
 	peers  []*peer
 	shards [fleet.Shards]shard
 	feed   feed
+	// replicated holds the channels that another keeper's feed has named.
+	replicated map[wire.ChannelID]bool
 	// confirmedAt is when another keeper has last shown the same list, and polledAt when one has last reached this one.
 	confirmedAt, polledAt mono.Time
 	saving
@@ -125,7 +127,7 @@ type Seats struct {
 
 // New starts a keeper on the list of its record.
 func New(now mono.Time, host Host, random *rand.Rand, key wire.Key, list *fleet.List, record Record) *Seats {
-	s := &Seats{host: host, rand: random, self: &peer{Keeper: fleet.Keeper{Key: key}}, confirmedAt: mono.LongAgo}
+	s := &Seats{host: host, rand: random, self: &peer{Keeper: fleet.Keeper{Key: key}}, replicated: map[wire.ChannelID]bool{}, confirmedAt: mono.LongAgo}
 	s.saving = saving{record: record, stored: record.Whole, saveAt: mono.Never}
 	s.adopt(now, list)
 	s.renew(now)
