@@ -8,10 +8,11 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // A keeper names the heads that had expired at its siblings when it refilled, until its log cites them. Otherwise a member that
-// has missed them would never be told. The settings' SideHeads lists the latest.
+// has missed them would never be told. The settings' SideHeads lists as many as the store lists gaps.
 
 // Expired reports whether retention has removed id, at this keeper or at a sibling.
 func (h *Horizon) Expired(id wire.ID, trims bool) bool {
@@ -72,9 +73,14 @@ func (h *Horizon) GaveUp(id wire.ID, amend Amend) {
 func (h *Horizon) listSideHead(id wire.ID, amend Amend) {
 	if listed := h.settings.SideHeads; !slices.Contains(listed, id) {
 		amend(func(s *folder.Settings) {
-			s.SideHeads = slices.Concat(listed[max(0, len(listed)+1-history.MaxSideHeads):], []wire.ID{id})
+			s.SideHeads = slices.Concat(listed[max(0, len(listed)+1-past.MaxGaps):], []wire.ID{id})
 		})
 	}
+}
+
+// LatestSideHeads returns as many as an answer on a link has room for.
+func (h *Horizon) LatestSideHeads() []wire.ID {
+	return h.settings.SideHeads[max(0, len(h.settings.SideHeads)-history.MaxSideHeads):]
 }
 
 // DropCited follows the delivery of a bundle.
