@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -77,15 +78,17 @@ func (o *Outbox) countAsking(now mono.Time, peers []*mesh.Peer) {
 	}
 }
 
-// EndStay precedes the sleep of such a member. Amend stores the wait.
+// EndStay precedes the sleep of such a member. Amend stores the wait of the oldest message that can be confirmed, since the
+// neighbours may refuse earlier ones for good.
 func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, amend func(change func(*folder.Settings))) {
 	if o.countAsking(now, peers); len(peers) == 0 || o.logged == 0 {
 		return
 	}
-	held := folder.Held{First: o.chain[0].id}
+	oldest := o.chain[max(0, slices.IndexFunc(o.chain[:o.logged], func(e *entry) bool { return !e.refused() }))]
+	held := folder.Held{First: o.chain[0].id, For: oldest.heldFor}
 	for _, e := range o.chain[:o.logged] {
-		if e.heldFor >= o.chain[0].heldFor {
-			held.Last, held.For = e.id, o.chain[0].heldFor
+		if e.heldFor >= held.For {
+			held.Last = e.id
 		}
 	}
 	if held != o.held {

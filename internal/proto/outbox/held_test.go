@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 )
@@ -54,4 +55,24 @@ func TestWaitOfARunsOwnMessagesIsNotStored(t *testing.T) {
 	if s.expect("they have waited long enough", s.sent...); len(s.stored) > 0 {
 		t.Errorf("the wait was stored %d times", len(s.stored))
 	}
+}
+
+func TestWaitBehindARefusedMessageAddsUpOverRuns(t *testing.T) {
+	s := newScript(t, 1, 2)
+	s.stored = []folder.Held{{First: s.sent[0], Last: s.sent[0], For: 10 * time.Second}}
+	for run := 0; run < 6 && len(s.confirmed) == 0; run++ {
+		s = s.restarted(t)
+		s.unreached = true
+		s.receipt(0, frame.Receipt{ID: s.sent[0], From: 2, Skipped: true})
+		for range 4 {
+			s.receipt(0, frame.Receipt{ID: s.sent[1], From: 2})
+			s.wait(500 * time.Millisecond)
+		}
+		s.EndStay(s.now, s.peers, func(change func(*folder.Settings)) {
+			var settings folder.Settings
+			change(&settings)
+			s.stored = append(s.stored, settings.Held)
+		})
+	}
+	s.expect("the second has waited for twelve seconds", s.sent[1])
 }
