@@ -24,11 +24,13 @@ type Returned struct {
 	retryAt        mono.Time
 	retryGap       time.Duration
 	all            map[wire.ID]bool
+	// refused holds those that every neighbour had given up when it was last asked.
+	refused map[wire.ID]bool
 }
 
 // NewReturned returns an empty set.
 func NewReturned(out pace.Sender, log Log) *Returned {
-	return &Returned{batch: New(out, log, wire.FolderMark{}), all: map[wire.ID]bool{}}
+	return &Returned{batch: New(out, log, wire.FolderMark{}), all: map[wire.ID]bool{}, refused: map[wire.ID]bool{}}
 }
 
 // Has reports whether id waits for receipts.
@@ -39,6 +41,9 @@ func (r *Returned) IDs() []wire.ID { return slices.SortedFunc(maps.Keys(r.all), 
 
 // Len counts them.
 func (r *Returned) Len() int { return len(r.all) }
+
+// Stranded counts those that cannot be confirmed as things stand.
+func (r *Returned) Stranded() int { return len(r.refused) }
 
 // After returns up to limit of the lowest that follow an ID, as far as the log has them.
 func (r *Returned) After(after wire.ID, limit int, get func(wire.ID) *wire.Bundle) (messages []*wire.Message) {
@@ -99,6 +104,7 @@ func (r *Returned) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (conf
 	confirmed = o.Tick(now, peers, unreached).Messages
 	for _, id := range confirmed {
 		delete(r.all, id)
+		delete(r.refused, id)
 	}
 	if len(peers) > 0 {
 		r.setAside(now, peers)
@@ -114,8 +120,11 @@ func (r *Returned) setAside(now mono.Time, peers []*mesh.Peer) {
 	o.apart = slices.DeleteFunc(o.apart, func(e *entry) bool {
 		switch {
 		case e.folders() > 0:
+			delete(r.refused, e.id)
 			return false
-		case now < r.batchEnds && (!e.refused() || o.awaited(e, peers)):
+		case e.refused() && !o.awaited(e, peers):
+			r.refused[e.id] = true
+		case now < r.batchEnds:
 			o.due = min(o.due, r.batchEnds)
 			return false
 		}
