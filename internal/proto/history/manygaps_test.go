@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/proto/history"
 	"kestrel.example/skein/internal/proto/need"
 )
 
@@ -40,5 +41,24 @@ func TestASearchUnderWayIsANeedThoughKeepersHaveDeniedNothing(t *testing.T) {
 	a.Needs(&got)
 	if want.Add(need.Gap, true); got != want {
 		t.Errorf("the needs are %+v", got)
+	}
+}
+
+func TestAMomentsStayCountsWithTheBreakBeforeIt(t *testing.T) {
+	for away, most := range map[time.Duration]int{20 * time.Second: 30, 100 * time.Millisecond: 100} {
+		p, a := newPlay(t, at(5), frame.NeverHad)
+		a.far[0].keeper = true
+		a.Seek(p.now, at(5))
+		stays, began, peers := 0, p.now, a.peers
+		for ; len(a.Missing) == 0 && stays <= most; stays++ {
+			p.run(900*time.Millisecond, nil)
+			a.peers = nil
+			a.Down(p.now, peers[0])
+			p.now, a.peers = p.now.Add(away), peers
+			a.Up(p.now, peers[0])
+		}
+		if took := p.now.Sub(began); stays > most || took < history.MissingAfter {
+			t.Errorf("with breaks of %v, the report takes %d stays and %v", away, stays, took)
+		}
 	}
 }

@@ -17,12 +17,33 @@ import (
 // mostCutOff such stays leave that part about two rounds.
 const mostCutOff = 8
 
+// leastStay is what a stay adds at least to a search that it has resumed. On a bad line the links take most of each wake.
+const leastStay = 1500 * time.Millisecond
+
 // stay is the time since the member last got a first link.
 type stay struct {
 	// since is when a gap was first reviewed in it, or 0.
 	since mono.Time
 	// ending is true once a search that has served its wait has run in it, and ended once a gap has been decided.
 	ending, ended bool
+	// after is the break before it, and owed holds how much of its credit each search has yet to spend in it.
+	after time.Duration
+	owed  map[wire.ID]time.Duration
+}
+
+// credit returns what a step adds to a gap's wait. Keepers stay in a search while the member is away, so a stay that is too short is
+// made up from the break before it. That comes first, since a kill may end the stay.
+func (h *History) credit(g *gap, step time.Duration) time.Duration {
+	s := &h.stay
+	if !contains(h.denied, g.id) || s.after == 0 {
+		return step
+	}
+	owed, credited := s.owed[g.id]
+	if s.owed[g.id] = max(0, owed-step); credited || g.wait.Unheld == 0 {
+		return max(0, step-owed)
+	}
+	s.owed[g.id] = max(0, min(s.after, leastStay)-step)
+	return step + s.owed[g.id]
 }
 
 // Seek takes, in ascending order, all that a visit waits for and the keepers cannot send.
@@ -86,10 +107,10 @@ func (h *History) longestRest() time.Duration {
 // hasten shortens the searches that have served their wait, until one has ended in this stay.
 func (h *History) hasten(now mono.Time) {
 	if h.stay.since == 0 {
-		h.stay.since = now
+		h.stay.since, h.stay.after, h.stay.owed = now, now.Sub(h.countedAt), map[wire.ID]time.Duration{}
 	}
 	if now.Sub(h.stay.since) > 2*crossing { // this stay is long enough
-		h.stay.ended, h.cutOff = true, 0
+		h.stay.ended, h.stay.after, h.cutOff = true, 0, 0
 	}
 	left := crossing
 	for range h.cutOff {

@@ -113,7 +113,7 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 		if f.Claimed || f.Refused {
 			w.Unheld, g.unheld = 0, g.unheld && !f.Claimed
 		} else if (f.Remote || f.Spread && contains(h.denied, g.id)) && w.Unheld < MissingAfter { // a gap counts once, however often it is searched for
-			w.Unheld = min(w.Unheld+step, MissingAfter)
+			w.Unheld = min(w.Unheld+h.credit(g, step), MissingAfter)
 			if g.id.Height < h.trimmedUnder && wasTrimmed(*f, h.member.Stance(g.id)) {
 				trimmed, h.inVainFor = true, g.id
 			}
