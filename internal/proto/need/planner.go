@@ -44,6 +44,8 @@ type pursuit struct {
 	subject uint64
 	// The try counts from countsAt, and ends at endsAt. Both are 0 while the need rests, and countsAt also once it has counted.
 	countsAt, endsAt mono.Time
+	// stored is true once a try has been, for any subject.
+	stored bool
 }
 
 // New returns a planner that goes on from the stored tries.
@@ -73,7 +75,7 @@ func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool
 		r, s := &rules[kind], &p.pursuits[kind]
 		if !open {
 			p.count(r, s, r.once)
-			*s = pursuit{}
+			*s = pursuit{stored: s.stored}
 			continue
 		}
 		if s.subject = list.subjects[kind]; lags && !r.presses {
@@ -143,6 +145,10 @@ func (p *Planner) count(r *rule, s *pursuit, final bool) {
 	if s.countsAt = 0; final {
 		try.Next = math.MaxInt64
 	}
+	if s.stored && try.Next == 0 { // a need that comes and goes, as it does during a join, costs one write
+		return
+	}
+	s.stored = true
 	p.config.Amend(func(s *folder.Settings) {
 		s.Fleet.Tries = append(slices.DeleteFunc(slices.Clone(s.Fleet.Tries), func(t folder.Try) bool { return t.Need == r.name }), try)
 	})
