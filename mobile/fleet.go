@@ -32,6 +32,12 @@ func (c *Channel) Subscribe(endpoint, publicKey, auth string, waitMillis int32) 
 	return within(waitMillis, func(ctx context.Context) error { return view.Subscribe(ctx, c.channel, endpoint, publicKey, auth) })
 }
 
+// UnsubscribeAll stops the pushes of all devices with this node's key, as after a reinstall or for a lost phone.
+// Those that are still in use get none until they next subscribe.
+func (c *Channel) UnsubscribeAll(waitMillis int32) error {
+	return within(waitMillis, c.channel.UnsubscribeAll)
+}
+
 // PushKey is for an app whose push library does not decrypt. Store all three.
 type PushKey struct{ Secret, PublicKey, Auth string }
 

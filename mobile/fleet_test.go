@@ -24,6 +24,7 @@ func TestFromAPushToItsNotificationAndIntoTheLog(t *testing.T) {
 	if state := nodetest.Must(channel.Kept(nodetest.Must(channel.Send("", []byte("ping"))), patience)); state.Value != "kept" {
 		t.Errorf("the message is %s", state.Value)
 	}
+	nodetest.Check(channel.UnsubscribeAll(patience))
 	nodetest.Check(channel.Subscribe(gateway+"/cat", key.PublicKey, key.Auth, patience))
 	phone.Sleep()
 

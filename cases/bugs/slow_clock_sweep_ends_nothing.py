@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A phone is lost. Its successor, with the same key and a clock that is two minutes slow, sets an empty endpoint with success.
+"""A phone is lost. Its successor, with the same key and a clock that is two minutes slow, sets an empty endpoint for all devices with success.
 Right (P6; docs/visits.md): the lost phone gets no push. With `fast` the lost one was a day ahead instead. With `control` the clocks are right."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -25,7 +25,7 @@ def case(net):
     lost, new = device(), device()
     CONTROL or (shift_clock(lost.proc, 86400) if "fast" in sys.argv else shift_clock(new.proc, -120))
     gateway.subscribe(lost, "lost"), lost.kill(), sleep(2)
-    new.ok("PUT", "/subscription", {"endpoint": ""}), sleep(3)
+    new.ok("PUT", "/subscription", {"endpoint": "", "all_devices": True}), sleep(3)
     return not (got := pushed("lost")), f"the lost phone is pushed: {got}"
 
 launch(case, 170)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A phone is lost. Its successor, with the same key, is offline while it sets an empty endpoint and then its own. Both calls give no_keepers, after which the node owes them.
+"""A phone is lost. Its successor, with the same key, is offline while it sets an empty endpoint for all devices and then its own. Both calls give no_keepers, after which the node owes them.
 Right (P4, P6; docs/visits.md): once it is online, the lost phone gets no push. With `control` it is online for both calls."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -25,7 +25,7 @@ def case(net):
     gateway.subscribe(lost := device(), "lost"), lost.kill()
     new, Endpoint.listen, gateway.net = device(), lambda *_: None, net
     CONTROL or net.isolate("out", new)
-    for body in {"endpoint": ""}, Endpoint(gateway, print).subscription:
+    for body in {"endpoint": "", "all_devices": True}, Endpoint(gateway, print).subscription:
         assert new.call("PUT", "/subscription?wait=3", body)[0] == (204 if CONTROL else 504)
     net.heal("out")
     assert until(lambda: new.status()["owed"] == 0, 40)

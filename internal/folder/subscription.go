@@ -53,7 +53,8 @@ type Told struct {
 	Heir   fleet.EndpointSum `json:"heir,omitempty"`
 	// Heard is true once they have taken any of those.
 	Heard bool `json:"heard,omitempty"`
-	// ResumedAt is when the app ended a pause, as a serial, or 0 once told.
+	// SweptAt is when the app ended all the key's subscriptions, and ResumedAt when it ended a pause. Both are serials, or 0 once told.
+	SweptAt   uint64 `json:"all_ended_at,omitempty"`
 	ResumedAt uint64 `json:"resumed_at,omitempty"`
 	// Muted is true if the last word that they have taken was a pause.
 	Muted bool `json:"muted,omitempty"`
@@ -137,6 +138,8 @@ type Farewell struct {
 	List    []byte                      `json:"list"`
 	Unit    fleet.Unit                  `json:"unit"`
 	Heir    fleet.EndpointSum           `json:"heir,omitempty"`
+	// SweptAt is that of Told.
+	SweptAt uint64 `json:"all_ended_at,omitempty"`
 	// Introducers are the channel's, whose tunnels may be the only way to the keepers.
 	Introducers []string `json:"introducers,omitempty"`
 	// Known is false if the folder remembers no subscription.
@@ -158,7 +161,7 @@ func (s *Settings) Farewell() *Farewell {
 	}
 	return &Farewell{
 		Channel: s.Secret.Channel(), List: s.Fleet.List, Unit: s.Unit(), Heir: s.Fleet.Marked().Heir, Known: s.Fleet.Subscription != nil || s.Fleet.Told.Unended,
-		Introducers: IntroducerTexts(s.Introducers, s.IntroducerNames),
+		Introducers: IntroducerTexts(s.Introducers, s.IntroducerNames), SweptAt: s.Fleet.Told.SweptAt,
 	}
 }
 

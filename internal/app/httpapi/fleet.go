@@ -23,10 +23,16 @@ func subscribe(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 		Endpoint  *string `json:"endpoint"`
 		PublicKey string  `json:"p256dh"`
 		Auth      string  `json:"auth"`
+		All       bool    `json:"all_devices"`
 	}
 	return runErrand(w, r, &body, func(ctx context.Context) error {
-		if body.Endpoint == nil {
+		switch {
+		case body.Endpoint == nil:
 			return fmt.Errorf(`%w: the body must set "endpoint"`, view.ErrBadRequest)
+		case body.All && *body.Endpoint != "":
+			return fmt.Errorf(`%w: "all_devices" needs an empty "endpoint"`, view.ErrBadRequest)
+		case body.All:
+			return c.UnsubscribeAll(ctx)
 		}
 		return view.Subscribe(ctx, c, *body.Endpoint, body.PublicKey, body.Auth)
 	})

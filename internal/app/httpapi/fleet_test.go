@@ -62,6 +62,8 @@ func TestSubscribeAndOpenAPush(t *testing.T) {
 		t.Errorf("synced by %q, or the message is not kept", by)
 	}
 	bob(204, "PUT", "$/subscription", `{"endpoint": ""}`)
+	bob(204, "PUT", "$/subscription", `{"endpoint": "", "all_devices": true}`)
+	bob(400, "PUT", "$/subscription", `{"endpoint": "`+gateway+`/bob", "all_devices": true}`)
 }
 
 func BenchmarkWake(b *testing.B) {

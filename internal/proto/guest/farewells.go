@@ -226,7 +226,7 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 		}
 		end := &push.Subscription{Device: f.Lists.Self, Serial: push.SerialAt(f.Wall()), Target: mark.On(push.Target{})}
 		calls := visit.Config{Outside: w.Channel, Sessions: f.Lists.Sessions(), Touch: func() {}}
-		w.errand, w.beganAt = visit.Subscribe(now, calls, w.list, end, manner, push.Rider{}), now
+		w.errand, w.beganAt = visit.Subscribe(now, calls, w.list, end, manner, push.Rider{Sweep: w.SweptAt}), now
 	}
 	switch list, err := w.errand.Tick(now); {
 	case list != nil || err != nil && !w.Known:

@@ -167,3 +167,11 @@ func (g *Guest) Close() {
 	}
 	g.errands = nil
 }
+
+// Refusal returns why the keepers refuse this member or its messages, or nil.
+func (g *Guest) Refusal() error {
+	if v := g.member.Visitor(); v != nil && v.Refusal() != 0 {
+		return v.Refusal()
+	}
+	return nil
+}

@@ -34,9 +34,7 @@ type subscription struct {
 	callers  []*func(error)
 	// The keepers have refused the pending one: if barred, for a ban, and if unmarked, because its mark made it too long for them.
 	barred, unmarked bool
-	// crowded is true if they have refused the last one because the key has too many devices.
-	crowded bool
-	// sweeping is true while the call that ends all the key's subscriptions waits. It is not owed afterwards, when it might end later ones.
+	// sweeping is true while the call that ends all the key's subscriptions waits. It then needs no clock to spare later ones.
 	sweeping bool
 	// doubted is true once a folder that is recovering has ceased to trust what it has stored of their state.
 	doubted bool
@@ -55,10 +53,7 @@ type subscription struct {
 func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	s, settings := &g.subscription, g.config.Settings
 	told, hasNone := &settings.Fleet.Told, target.Endpoint == "" && settings.Fleet.Subscription == nil
-	sweeps := hasNone && s.crowded // that is the only way to make room, since the other devices may be lost
-	if g.setSubscription(target); sweeps {
-		s.sweeping = true
-	} else if hasNone && !told.Heard && settings.FirstMark != nil && len(settings.EarlierScopes) == 0 { // it may have forgotten an older version's
+	if g.setSubscription(target); hasNone && !told.Heard && settings.FirstMark != nil && len(settings.EarlierScopes) == 0 { // it may have forgotten an older version's
 		told.Heir = fleet.AnyEndpoint
 	}
 	if g.member.Visitor() == nil {
@@ -68,11 +63,20 @@ func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 	}
 	return func() {
 		s.callers = slices.DeleteFunc(s.callers, func(other *func(error)) bool { return other == &done })
-		if sweeps && s.sweeping {
+		g.member.Touch()
+	}
+}
+
+// UnsubscribeAll is Subscribe with no target, and also ends the subscriptions that the key's other devices have made until now.
+// Only the app can know that one of those is lost: to the keepers it looks like one that sleeps.
+func (g *Guest) UnsubscribeAll(done func(error)) (stop func()) {
+	s, stopWaiting := &g.subscription, g.Subscribe(push.Target{}, done)
+	g.config.Settings.Fleet.Told.SweptAt, s.sweeping = push.SerialAt(g.member.Wall()), g.member.Visitor() != nil
+	return func() {
+		if stopWaiting(); s.sweeping {
 			s.sweeping = false
 			g.stopOffering()
 		}
-		g.member.Touch()
 	}
 }
 
@@ -122,7 +126,7 @@ func (g *Guest) setSubscription(target push.Target) {
 	s, owed := &g.subscription, g.config.Farewells.hold(g.channel())
 	g.changeWish(func(s *folder.Settings) {
 		s.Fleet.Subscribe((*folder.Subscription)(&target))
-		s.Fleet.Told.Heir = cmp.Or(s.Fleet.Told.Heir, owed.Heir)
+		s.Fleet.Told.Heir, s.Fleet.Told.SweptAt = cmp.Or(s.Fleet.Told.Heir, owed.Heir), cmp.Or(s.Fleet.Told.SweptAt, owed.SweptAt)
 	})
 	*s = subscription{offered: s.offered, callers: s.callers, urgent: s.urgent, doubted: true}
 }
@@ -193,6 +197,7 @@ func (g *Guest) Part() *folder.Farewell {
 	}
 	owed := g.config.Farewells.hold(g.channel())
 	farewell.Heir, farewell.Known = cmp.Or(farewell.Heir, owed.Heir), farewell.Known || owed.Known
+	farewell.SweptAt = cmp.Or(farewell.SweptAt, owed.SweptAt)
 	g.config.Farewells.add(*farewell)
 	return farewell
 }
@@ -243,7 +248,7 @@ func (g *Guest) offerSubscription() {
 			g.conclude(err)
 		}
 	}
-	var rider push.Rider
+	rider := push.Rider{Sweep: told.SweptAt}
 	if s.sweeping {
 		rider.Sweep = math.MaxUint64
 	}
@@ -294,8 +299,7 @@ func (g *Guest) conclude(err error) {
 		return
 	default:
 		taken := refusal == 0 && !errors.Is(err, g.config.ErrLeft)
-		s.ended, s.unmarked, s.crowded = taken && !settings.Fleet.Subscription.Live(), false, refusal == fleet.TooManyDevices
-		s.sweeping = false
+		s.ended, s.unmarked, s.sweeping = taken && !settings.Fleet.Subscription.Live(), false, false
 		g.config.Writer.Amend(func(*folder.Settings) { g.note(taken) })
 		g.member.StatusChanged()
 	}
@@ -316,11 +320,13 @@ func (g *Guest) note(taken bool) {
 	case g.config.Settings.Departing:
 		stored.Subscription, told.Unended = nil, true
 	default:
-		stored.FallBack()
+		if stored.FallBack(); !stored.Pending {
+			told.SweptAt = 0
+		}
 		return
 	}
 	stored.Pending, told.Earlier, told.Overtaken, told.Older = false, nil, nil, nil
-	told.Unsure, told.ResumedAt = false, 0
+	told.Unsure, told.SweptAt, told.ResumedAt = false, 0, 0
 }
 
 func (g *Guest) endCalls(err error) {

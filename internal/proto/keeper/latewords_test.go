@@ -25,6 +25,14 @@ func (m member) subscribeOffline(endpoints ...string) {
 	}
 }
 
+// unsubscribeAllOffline leaves the member cut off, and owing that call.
+func (m member) unsubscribeAllOffline() {
+	m.phone.cutOff = true
+	stop := m.UnsubscribeAll(m.phone.w.now, func(error) {})
+	m.phone.w.run(time.Second)
+	stop()
+}
+
 func TestAFolderThatHasSubscribedElsewhereEndsOnlyItsOwnPushes(t *testing.T) {
 	w := newPushWorld(t)
 	tablet := w.tablet()
@@ -34,14 +42,58 @@ func TestAFolderThatHasSubscribedElsewhereEndsOnlyItsOwnPushes(t *testing.T) {
 }
 
 func TestALateEndForTheKeySparesLaterSubscriptions(t *testing.T) {
+	for _, end := range []func(member){func(m member) { m.subscribeOffline("") }, member.unsubscribeAllOffline} {
+		w := newPushWorld(t)
+		tablet := w.tablet()
+		end(tablet)
+		must(0, w.bob.subscribe("bob"))
+		tablet.phone.cutOff = false
+		tablet.reopened()
+		w.run(5 * time.Second)
+		w.expect(w.ann.keep("news"))
+	}
+}
+
+func TestAnEndForTheKeyOutlastsTheNextSubscription(t *testing.T) {
 	w := newPushWorld(t)
 	tablet := w.tablet()
-	tablet.subscribeOffline("")
-	must(0, w.bob.subscribe("bob"))
+	tablet.unsubscribeAllOffline()
+	tablet.subscribeOffline("tablet")
 	tablet.phone.cutOff = false
-	tablet.reopened()
-	w.run(5 * time.Second)
-	w.expect(w.ann.keep("news"))
+	w.run(time.Minute)
+	w.ann.keep("news")
+	if w.expect(); len(w.taken["tablet"]) == 0 {
+		t.Error("the tablet gets no push")
+	}
+}
+
+func TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits(t *testing.T) {
+	w := newPushWorld(t)
+	tablet := w.tablet()
+	tablet.phone.skew = -time.Hour
+	must(0, tablet.unsubscribeAll())
+	w.ann.keep("news")
+	w.expect()
+}
+
+func TestAnEndForTheKeyIsOwedUntilTheKeepersHaveIt(t *testing.T) {
+	for name, then := range map[string]func(member){
+		"a restart": func(m member) { m.reopened() },
+		"a refusal": func(m member) { m.subscribeOffline("elsewhere") },
+		"a discard": func(m member) { m.throwAway(); m.phone.start() },
+		"a rejoin":  func(m member) { m.throwAway(); m.phone.join(1).subscribeOffline("tablet") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newPushWorld(t)
+			tablet := w.tablet()
+			tablet.unsubscribeAllOffline()
+			then(tablet)
+			tablet.phone.cutOff = false
+			w.run(time.Minute)
+			w.ann.keep("news")
+			w.expect()
+		})
+	}
 }
 
 func TestAResumeCountsFromItsCallAcrossARestart(t *testing.T) {

@@ -45,8 +45,16 @@ func (g *gateway) Post(p push.Push) push.Result {
 }
 
 func (m member) subscribe(endpoint string) error {
+	return m.changePushes(func(now mono.Time, done func(error)) func() {
+		return m.Subscribe(now, push.Target{Endpoint: endpoint}, done)
+	})
+}
+
+func (m member) unsubscribeAll() error { return m.changePushes(m.UnsubscribeAll) }
+
+func (m member) changePushes(call func(mono.Time, func(error)) func()) error {
 	result := errors.ErrUnsupported
-	m.Subscribe(m.phone.w.now, push.Target{Endpoint: endpoint}, func(err error) { result = err })
+	call(m.phone.w.now, func(err error) { result = err })
 	m.phone.w.within(5*time.Second, "the subscription", func() bool { return !errors.Is(result, errors.ErrUnsupported) })
 	return result
 }

@@ -105,7 +105,7 @@ func TestAKeyHasSixteenDevicesAndANewFolderCanEndThem(t *testing.T) {
 	if err := last.subscribe("last"); !errors.Is(err, fleet.TooManyDevices) {
 		t.Fatal(err)
 	}
-	must(0, errors.Join(w.bob.subscribe("renewed"), last.subscribe(""), last.subscribe("bob")))
+	must(0, errors.Join(w.bob.subscribe("renewed"), last.unsubscribeAll(), last.subscribe("bob")))
 	if w.expect(w.ann.keep("news")); len(w.taken) != 1 {
 		t.Errorf("the pushes are %v", w.taken)
 	}
