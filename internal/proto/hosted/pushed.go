@@ -26,7 +26,12 @@ func (p pushed) Wall() time.Time     { return p.config.Wall() }
 func (p pushed) End() uint64         { return p.config.Store.End().Index }
 func (p pushed) Heads() []wire.ID    { return p.config.Store.DurableHeads() }
 func (p pushed) Had(id wire.ID) bool { return p.config.Store.Had(id) }
-func (p pushed) Touch()              { p.member.Touch() }
+
+func (p pushed) Index(id wire.ID) uint64 {
+	e, _ := p.config.Store.Entry(id) // one that cannot be read has no place
+	return e.Position.Index
+}
+func (p pushed) Touch() { p.member.Touch() }
 
 func (p pushed) Informed() bool { return p.config.Seats.Informed(p.config.ID) }
 

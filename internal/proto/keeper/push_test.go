@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -379,4 +380,19 @@ func TestTheNextSeatRepeatsAPushThatHadBroughtNoVisit(t *testing.T) {
 			w.expect(id, id)
 		}
 	}
+}
+
+// An app drops a push whose ID it has had.
+func TestAKeeperThatLogsInAnotherOrderHidesNoMessageBehindAnEarlierPush(t *testing.T) {
+	w := newPushWorld(t)
+	cat := w.attached(1)
+	w.run(15 * time.Second)
+	sideOf := func(at netip.AddrPort) bool { return at == cat.phone.addr || at == w.seats[0].addr }
+	w.hold = func(p packet) bool { return sideOf(p.from) != sideOf(p.to) }
+	w.run(10 * time.Second)
+	hidden := cat.send("on the first keeper's side")
+	w.pushedWithin(10*time.Second, w.ann.keep("on the other side"))
+	w.run(5 * time.Second)
+	w.hold, w.held = nil, nil
+	w.pushedWithin(45*time.Second, hidden)
 }

@@ -29,7 +29,7 @@ const (
 
 // The first byte of a question. The first release with keepers leaves out what is in brackets.
 //
-//	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms | or finds it too old[1])
+//	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms | or finds it too old[1] | the IDs of its last pushes)
 //	2 | first row | digests[8] | (scope)            answer: next row | rows
 //	(3)                                             answer: too many[1] | the hashes[8] of the rows that may be owed reminders
 const askStage, askRows, askUnheeded = 1, 2, 3
@@ -54,6 +54,8 @@ type conferring struct {
 	covered uint64
 	// hasty is the end up to which it has pushed news that no sibling had. A Sync need not bring that, so it is pushed again once it is kept.
 	hasty uint64
+	// named holds the messages that the last pushes have named, its own or a sibling's, in the order of the notices.
+	named []wire.ID
 	// laggingSince is since when the log has been longer than that, with no sibling at work.
 	laggingSince mono.Time
 }
@@ -201,6 +203,10 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 			s.expired, p.siblings[max(self, 0)].expired = end, end
 			finished = end > p.startEnd && !slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return s.expired != end })
 		}
+		var named []wire.ID
+		for r.Len() > 0 {
+			named = append(named, r.ID())
+		}
 		if finished {
 			p.learnAge(end, now.Add(-age))
 		}
@@ -210,6 +216,11 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 			}
 			if of == latestRows && slices.ContainsFunc(p.table.rows, func(row *subscriber) bool { return row.loud() && row.hash != p.table.latest(row.Device) }) {
 				at = min(at, holding) // it pushes to one device of each key
+			}
+			if at == pushed && p.repeats(named, end) {
+				at = holding
+			} else if at == pushed && end > p.covered {
+				p.named = named
 			}
 			p.noteStage(now, seat, at, end)
 		}
@@ -221,6 +232,17 @@ func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 		s.stage = lacking
 		p.askRows(now, seat, 0, of, note)
 	})
+}
+
+// repeats reports whether a sibling's pushes have named an earlier push's message in place of the news up to an end.
+// Its log may have concurrent messages in another order, and an app drops a push whose ID it has had.
+func (p *Pusher) repeats(named []wire.ID, end uint64) bool {
+	before := max(p.covered, p.hasty)
+	at := slices.IndexFunc(named, func(id wire.ID) bool {
+		index := p.channel.Index(id)
+		return index > 0 && index <= before
+	})
+	return at >= 0 && at < len(p.channel.Newest(before, end))
 }
 
 // widest returns the digest of all of a sibling's rows if that follows, and otherwise the one of each key's latest.
@@ -290,6 +312,11 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 		if p.expired > 0 && p.expired == p.channel.End() {
 			answer[0] = byte(holding)
 			answer = append(answer, 1)
+		} else {
+			answer = append(answer, 0)
+		}
+		for _, id := range p.named {
+			answer = wire.AppendID(answer, id)
 		}
 	}
 	if !alike {

@@ -102,6 +102,8 @@ type Channel interface {
 	End() uint64
 	Heads() []wire.ID
 	Had(id wire.ID) bool
+	// Index returns a message's place in the log, or 0.
+	Index(id wire.ID) uint64
 	// Newest returns the last message between two ends of the log that an app would show, and then the last by another author.
 	Newest(after, upTo uint64) []Entry
 	// Shows is false for a message that has since become void or been redacted.

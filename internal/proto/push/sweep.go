@@ -124,11 +124,15 @@ func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 	news := p.gather(now, after, upTo)
 	if len(news) == 0 {
 		if p.age(now, upTo) >= stale {
-			p.expired = upTo
+			p.expired, p.named = upTo, nil
 		}
 		return
 	}
 	p.notices, p.noticed, p.sweptAt, p.reached, p.partial, p.standbyUntil = news, upTo, now, false, false, 0
+	p.named = nil
+	for _, n := range news {
+		p.named = append(p.named, n.Message.ID)
+	}
 	p.table.expire(p.channel.Wall())
 	for _, row := range p.table.rows {
 		if !row.owing() {
