@@ -105,6 +105,10 @@ func (f *Farewells) hold(channel wire.ChannelID) folder.Farewell {
 	return folder.Farewell{}
 }
 
+func (f *Farewells) owes(channel wire.ChannelID) bool {
+	return slices.ContainsFunc(f.owed, func(w *farewell) bool { return w.Channel == channel })
+}
+
 func (w *farewell) hush() {
 	if w.errand != nil {
 		w.errand.Cancel()
@@ -152,7 +156,7 @@ func (f *Farewells) awaited(channel wire.ChannelID) bool {
 // touchGuests has the channels that owe a word look whether they may say it.
 func (f *Farewells) touchGuests() {
 	for g := range f.Lists.Guests {
-		if g.owesWord() {
+		if g.hasCall() {
 			g.member.Touch()
 			f.due = g.member.Now()
 		}
@@ -197,7 +201,7 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 		}
 	}
 	f.callers = slices.DeleteFunc(f.callers, func(c *caller) bool {
-		if f.anyGuest(func(g *Guest) bool { return g.channel() == c.channel && g.owesWord() }) ||
+		if f.anyGuest(func(g *Guest) bool { return g.channel() == c.channel && g.hasCall() }) ||
 			slices.ContainsFunc(f.owed, func(w *farewell) bool {
 				return w.Channel == c.channel && w.errand != nil && (w.Known || !w.errand.Stuck())
 			}) {

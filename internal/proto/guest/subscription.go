@@ -92,7 +92,7 @@ func (g *Guest) SetPaused(paused bool) {
 	g.subscription.urgent = !paused
 	g.changeWish(func(s *folder.Settings) {
 		told := &s.Fleet.Told
-		if told.Unsure = s.Fleet.Subscription != nil; paused {
+		if told.Unsure = told.Unsure || s.Fleet.Subscription != nil; paused {
 			told.ResumedAt = 0
 		} else if s.Paused && told.Unsure {
 			told.ResumedAt = push.SerialAt(g.member.Wall())
@@ -163,7 +163,7 @@ func (g *Guest) mayOffer() bool {
 
 func (g *Guest) mustOffer() bool {
 	s, node := &g.subscription, g.config.Farewells
-	return g.owesWord() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || s.urgent && g.resumes())
+	return g.hasCall() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || s.urgent && g.resumes())
 }
 
 // mustEnd reports whether a leaver's subscription has yet to be replaced by an end, which a join must not undo.
@@ -206,7 +206,7 @@ func (g *Guest) Part() *folder.Farewell {
 func (g *Guest) TickSubscription() {
 	s, stored, leaving := &g.subscription, &g.config.Settings.Fleet, g.config.Settings.Departing
 	g.tickLeaver()
-	if !s.doubted && g.config.Settings.Recovery.Running() && g.wantsPushes() {
+	if !s.doubted && (g.config.Settings.Recovery.Running() && g.wantsPushes() || g.mayHaveForgotten()) {
 		s.doubted = true
 		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told.Unsure = true })
 	}
@@ -239,7 +239,7 @@ func (g *Guest) offerSubscription() {
 	if s.unmarked {
 		mark = push.Mark{}
 	}
-	offer := &push.Subscription{Device: g.config.Self, Serial: serial, Target: mark.On(push.Target(*stored.Subscription))}
+	offer := &push.Subscription{Device: g.config.Self, Serial: serial, Target: mark.On(push.Target(*cmp.Or(stored.Subscription, &forgotten)))}
 	if s.offered != nil {
 		offer.Serial = max(offer.Serial, s.offered.Serial+1)
 	}
@@ -269,6 +269,8 @@ func (g *Guest) offerSubscription() {
 // manner leaves a pause to keepers that know devices. Others would let it replace another device's subscription.
 func (g *Guest) manner() visit.Manner {
 	switch stored := &g.config.Settings.Fleet; {
+	case stored.Subscription == nil:
+		return visit.Guessing
 	case !stored.Pending || g.subscription.barred:
 		return visit.Amending
 	case len(g.subscription.callers) > 0 && stored.Told.Earlier.Live() && stored.Told.Earlier.Endpoint != stored.Subscription.Endpoint:
@@ -281,8 +283,14 @@ func (g *Guest) manner() visit.Manner {
 func (g *Guest) conclude(err error) {
 	s, settings := &g.subscription, g.config.Settings
 	refusal, _ := errors.AsType[fleet.Refusal](err)
+	held, recalled := g.recalled()
 	switch g.stopOffering(); {
 	case g.closed:
+	case recalled:
+		g.recall(held)
+		return
+	case settings.Fleet.Subscription == nil:
+		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Told.Unsure, s.Fleet.Told.ResumedAt = false, 0 })
 	case refusal == fleet.Barred && !s.barred && !settings.Fleet.Subscription.Live():
 		s.barred = true
 		g.member.Touch()

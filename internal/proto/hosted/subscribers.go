@@ -14,20 +14,20 @@ func (c *Channel) Bytes() int64 {
 	return c.pusher.Bytes()
 }
 
-func (s shelf) Subscribe(device wire.Key, subscription []byte, done func(fleet.Refusal, uint64)) {
+func (s shelf) Subscribe(device wire.Key, subscription []byte, done func(push.Answer)) {
 	if s.pusher == nil {
-		done(fleet.BadEndpoint, 0)
+		done(push.Answer{Refusal: fleet.BadEndpoint})
 		return
 	}
 	s.pusher.Subscribe(s.Now(), device, subscription, done)
 }
 
-func (s shelf) Amend(device wire.Key, subscription []byte, done func(fleet.Refusal, uint64)) {
+func (s shelf) Amend(device wire.Key, subscription []byte, done func(push.Answer)) {
 	switch _, refusal := s.View(); {
 	case refusal != 0:
-		done(refusal, 0)
+		done(push.Answer{Refusal: refusal})
 	case s.pusher == nil:
-		done(fleet.NotSubscribed, 0)
+		done(push.Answer{Refusal: fleet.NotSubscribed})
 	default:
 		s.pusher.Amend(s.Now(), device, subscription, done)
 	}

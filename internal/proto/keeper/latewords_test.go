@@ -325,3 +325,53 @@ func TestANewcomerOwesItsSubscriptionWhileItMayYetHearOfAFleet(t *testing.T) {
 		t.Error("it owes something where there are no keepers")
 	}
 }
+
+func TestARestoredFolderPausesAndResumesALaterSubscription(t *testing.T) {
+	for _, remembered := range []string{"", "old"} {
+		for _, third := range []string{"sound", "stale", "dead"} {
+			t.Run(remembered+" "+third, func(t *testing.T) {
+				w := newPushWorld(t)
+				must(0, w.bob.subscribe(remembered))
+				w.run(time.Second)
+				old := must(folder.PeekSettings(w.bob.phone.disk, w.bob.ID()))
+				must(0, w.bob.subscribe("replaced"))
+				w.seats[2].cutOff = third != "sound"
+				must(0, w.bob.subscribe("bob"))
+				old.Restored, w.seats[2].cutOff = true, third == "dead"
+				must(0, folder.SaveSettings(w.bob.phone.disk, old))
+				bob := w.bob.reopened()
+				bob.pause(true)
+				w.ann.keep("while it is paused")
+				if w.expect(); w.posts > 0 {
+					t.Fatalf("the pushes are %v", w.taken)
+				}
+				bob.pause(false)
+				bob.phone.Sleep(w.now)
+				w.pushedWithin(2*time.Second, w.ann.keep("news"))
+			})
+		}
+	}
+}
+
+func TestARestoredFolderEndsALaterPauseAndRevivesNoEndedSubscription(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		w := newPushWorld(t)
+		must(0, w.bob.subscribe(""))
+		w.run(time.Second)
+		old := must(folder.PeekSettings(w.bob.phone.disk, w.bob.ID()))
+		must(0, w.bob.subscribe("bob"))
+		if w.bob.pause(true); ended {
+			w.seats[2].cutOff = true
+			must(0, w.bob.subscribe(""))
+		}
+		old.Restored, w.seats[2].cutOff = true, false
+		must(0, folder.SaveSettings(w.bob.phone.disk, old))
+		bob := w.bob.reopened()
+		w.run(5 * time.Second)
+		bob.phone.Sleep(w.now)
+		w.ann.keep("news")
+		if w.run(5 * time.Second); w.posts > 0 == ended {
+			t.Errorf("ended: %v, and there are %d posts", ended, w.posts)
+		}
+	}
+}

@@ -67,8 +67,8 @@ func FuzzCalls(f *testing.F) {
 	f.Fuzz(func(t *testing.T, rows, call []byte) {
 		p := newPusher()
 		p.TakeRows(1, rows)
-		p.Subscribe(1, wire.Key{}, call, func(fleet.Refusal, uint64) {})
-		p.Amend(1, wire.Key{}, call, func(fleet.Refusal, uint64) {})
+		p.Subscribe(1, wire.Key{}, call, func(Answer) {})
+		p.Amend(1, wire.Key{}, call, func(Answer) {})
 		p.Confer(1, 1, call)
 		p.askUnheeded(1, 1, 1)
 		p.channel.(*conferee).answer(1, call)

@@ -34,31 +34,52 @@ func (r Rider) Append(b []byte) []byte {
 	return binary.AppendUvarint(wire.AppendIDs(b, r.Known), r.Sweep)
 }
 
+// Answer is a keeper's to such a call. The zero Answer says that the subscription is on disk.
+type Answer struct {
+	Refusal fleet.Refusal
+	// Serial, unless 0, is one that will do in place of the call's.
+	Serial uint64
+	// Held goes with fleet.NotSubscribed. It is the device's latest word, encoded, if the keeper has one.
+	Held []byte
+}
+
+// ParseHeld reads the Held of an answer, or returns the zero Subscription.
+func ParseHeld(r *wire.Reader) Subscription {
+	if s := readSubscription(r); r.Err() == nil {
+		return s
+	}
+	return Subscription{}
+}
+
 // Subscribe takes a device's subscription, and calls done once that is on disk. If its serial will not do, done gets one that will.
 // Only the device may try again with that: it alone can tell a request that came late from one that a wrong clock has dated.
-func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
+func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done func(Answer)) {
 	switch row, refusal := p.receive(now, device, encoded); {
 	case refusal != 0:
-		done(refusal, 0)
+		done(Answer{Refusal: refusal})
 	case row.live() && (p.idle || !p.sender.gateway.Accepts(row.target)):
-		done(fleet.BadEndpoint, 0)
+		done(Answer{Refusal: fleet.BadEndpoint})
 	default:
 		p.write(now, row, maxSkew, done)
 	}
 }
 
 // Amend is Subscribe for ending, muting or unmuting what a device has already. So it needs neither a role nor the channel's secret.
-func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func(refusal fleet.Refusal, serial uint64)) {
+func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func(Answer)) {
 	row, refusal := p.receive(now, device, encoded)
 	switch {
 	case refusal != 0:
-		done(refusal, 0)
+		done(Answer{Refusal: refusal})
 	case slices.ContainsFunc(p.table.byKey[device], row.amends):
 		p.write(now, row, stale, done) // a channel that was resumed offline is owed what has come since
 	case p.unread != nil || !p.channel.Informed():
-		done(fleet.Opening, 0)
+		done(Answer{Refusal: fleet.Opening})
 	default:
-		done(fleet.NotSubscribed, 0)
+		answer := Answer{Refusal: fleet.NotSubscribed}
+		if held := p.table.find(device, row.Unit); held != nil && row.Unit != 0 {
+			answer.Held = held.Append(nil)
+		}
+		done(answer)
 	}
 }
 
@@ -82,7 +103,7 @@ func (p *Pusher) receive(now mono.Time, device wire.Key, encoded []byte) (*subsc
 }
 
 // write stores a row whose date may lag by so much.
-func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done func(fleet.Refusal, uint64)) {
+func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done func(Answer)) {
 	wall, held := p.channel.Wall(), p.table.find(row.Device, row.Unit)
 	least := SerialAt(wall.Add(-lag))
 	for _, other := range p.table.byKey[row.Device] {
@@ -92,10 +113,10 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 	}
 	switch refusal := p.refuses(row); {
 	case refusal != 0:
-		done(refusal, 0)
+		done(Answer{Refusal: refusal})
 		return
 	case row.Serial < least || row.Serial > max(least, SerialAt(wall.Add(Life))):
-		done(0, max(least, SerialAt(wall.Add(maxSkew-lag))))
+		done(Answer{Serial: max(least, SerialAt(wall.Add(maxSkew-lag)))})
 		return
 	case held == nil && p.crowded(row.Device): // an end needs no row of its own
 		p.retire(now, row)
@@ -103,7 +124,7 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 		p.take(now, row.Subscription, 0)
 		p.table.find(row.Device, row.Unit).learnKnown(now, row.known.heads)
 	}
-	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(refusal, 0) })
+	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(Answer{Refusal: refusal}) })
 	p.save()
 }
 

@@ -84,6 +84,8 @@ func (e *Errand) offer(now mono.Time, seat int) {
 			case changed:
 				e.restart(now, e.list)
 			}
+		} else if amendment, ok := e.parcel.(*subscription); ok && s.refusal == fleet.NotSubscribed {
+			amendment.readHeld(rest)
 		}
 		if s.list <= e.list.Number || e.listing != nil && !e.Sessions.Failing(e.listing.To) {
 			return

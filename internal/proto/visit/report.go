@@ -25,8 +25,8 @@ const reportGap = 100 * time.Millisecond
 
 // Subscribers takes a visitor's calls to the channel's push.Pusher.
 type Subscribers interface {
-	Subscribe(device wire.Key, subscription []byte, done func(refusal fleet.Refusal, serial uint64))
-	Amend(device wire.Key, subscription []byte, done func(refusal fleet.Refusal, serial uint64))
+	Subscribe(device wire.Key, subscription []byte, done func(push.Answer))
+	Amend(device wire.Key, subscription []byte, done func(push.Answer))
 	Visits(device wire.Key, unit fleet.Unit, step push.Step)
 	Watches(device wire.Key, present func() bool)
 }

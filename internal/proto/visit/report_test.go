@@ -10,4 +10,4 @@ import (
 
 func (*node) Visits(wire.Key, fleet.Unit, push.Step) {}
 
-func (*node) Amend(_ wire.Key, _ []byte, done func(fleet.Refusal, uint64)) { done(0, 0) }
+func (*node) Amend(_ wire.Key, _ []byte, done func(push.Answer)) { done(push.Answer{}) }

@@ -39,6 +39,8 @@ type subscription struct {
 	rider  push.Rider
 	// acceptedAt is since when two keepers have it, or mono.Never.
 	acceptedAt mono.Time
+	// held is the latest of the device's words that keepers have shown, in place of the one that it amends.
+	held push.Subscription
 }
 
 // Subscribe returns the errand for a subscription. It changes the serial if a keeper names another.
@@ -46,7 +48,7 @@ func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscript
 	if manner >= Amending {
 		config.Outside, config.Secret = config.channelID(), wire.Secret{}
 	}
-	return newErrand(now, config, list, &subscription{s, manner, rider, mono.Never})
+	return newErrand(now, config, list, &subscription{Subscription: s, manner: manner, rider: rider, acceptedAt: mono.Never})
 }
 
 // Known returns the highest heads of the member's log.
@@ -57,6 +59,24 @@ func (v *Visitor) Known() []wire.ID {
 
 // Stuck reports whether the keepers do not take a subscription for now.
 func (e *Errand) Stuck() bool { return e.stuck }
+
+// Recalled returns the marked target that the keepers have in place of the one that was to be amended, if they have one.
+// It is the latest that two of them know, so the device has not replaced it.
+func (e *Errand) Recalled() (push.Target, bool) {
+	s, ok := e.parcel.(*subscription)
+	if !ok || slices.Contains(e.accepted[:], true) || e.count(fleet.NotSubscribed) < fleet.Quorum {
+		return push.Target{}, false
+	}
+	return s.held.Target, s.held.Endpoint != ""
+}
+
+// readHeld takes the rest of an answer that says fleet.NotSubscribed.
+func (s *subscription) readHeld(answer *wire.Reader) {
+	answer.Uvarint()
+	if held := push.ParseHeld(answer); held.Serial > s.held.Serial {
+		s.held = held
+	}
+}
 
 func (s *subscription) request(int) (kind, []byte) {
 	if s.manner >= Amending {
@@ -73,9 +93,10 @@ func (s *subscription) read(_ int, answer *wire.Reader) progress {
 	return handedOver
 }
 
-func (d *Desk) answerSubscriber(request session.Request) func(fleet.Refusal, uint64) {
-	return func(refusal fleet.Refusal, serial uint64) {
-		request.Answer(binary.AppendUvarint(standing{refusal: refusal, list: d.keeper.List().Number}.append(nil), serial))
+func (d *Desk) answerSubscriber(request session.Request) func(push.Answer) {
+	return func(a push.Answer) {
+		head := standing{refusal: a.Refusal, list: d.keeper.List().Number}.append(nil)
+		request.Answer(append(binary.AppendUvarint(head, a.Serial), a.Held...))
 	}
 }
 
@@ -114,7 +135,7 @@ func (s *subscription) outcome(now mono.Time, e *Errand, accepted bool, refusal 
 // amended is the outcome of an amendment that fewer than two keepers have taken. One that has tells its siblings.
 func (s *subscription) amended(e *Errand) (bool, fleet.Refusal) {
 	needed, old, done := fleet.Seats, e.count(fleet.Barred), e.count(fleet.NotSubscribed, fleet.NoTicket)
-	if s.manner == Guessing {
+	if _, recalled := e.Recalled(); recalled || s.manner == Guessing {
 		needed = fleet.Quorum
 	}
 	if slices.Contains(e.accepted[:], true) {

@@ -18,6 +18,7 @@ import (
 	"kestrel.example/skein/internal/net/link/linktest"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/push"
 )
 
 const trip = 100 * time.Millisecond
@@ -257,7 +258,7 @@ func (n *node) RefusesDeposit() fleet.Refusal  { return n.full }
 
 func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) { return n.view, 0 }
 
-func (n *node) Subscribe(_ wire.Key, _ []byte, done func(fleet.Refusal, uint64)) { done(0, 0) }
+func (n *node) Subscribe(_ wire.Key, _ []byte, done func(push.Answer)) { done(push.Answer{}) }
 
 func (n *node) Summons() Summons               { return n.summons }
 func (n *node) Watches(wire.Key, func() bool)  {}
