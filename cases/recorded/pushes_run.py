@@ -208,6 +208,8 @@ def case(net: Net) -> tuple[bool, str]:
             phones[0].jobs.put((phones[0].moderate, channel))
         if "churn" in MODE and rng.random() < 0.3:
             (phone := rng.choice(phones)).jobs.put((phone.subscribe, channel, rng.choice([0, 1, 1, None])))
+        if "pauses" in MODE and rng.random() < 0.2:
+            (phone := rng.choice(phones[count:])).jobs.put((phone.toggle, channel))
     run.quiet = True
     for life in run.lives:
         life.join()
