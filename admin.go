@@ -69,7 +69,7 @@ func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
 		ownership = *a.channel.inner.Settings().Owned
 		ownership.Seed, ownership.Grants, inv.owned = seed, s.Grants(key), &ownership
 	})
-	if err == nil && revoked {
+	if err == nil && revoked && role <= a.channel.Status().Role { // the node would join by a better one
 		err = a.channel.durably(func(mono.Time) error {
 			a.channel.inner.SetInvite(&ownership)
 			return nil
