@@ -122,3 +122,30 @@ func TestLoneServerWithNoIntroducerThatWasCutOff(t *testing.T) {
 	vouches := server.channel.IsWitness(server.clock)
 	unmet.Bound(t, !vouches || bob.has(news), "the server vouches though it lacks a message: %v", vouches)
 }
+
+func TestLastLeaverAfterAnUnmetNewcomerHasLeft(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, _ := lastMember(s)
+	ann.kill()
+	cat := s.join()
+	s.wait(10 * time.Second)
+	cat.kill()
+	ann.restart()
+	ann.depart()
+	s.wait(time.Minute)
+	ann.sleep()
+	cat.restart()
+	s.wait(10 * time.Second)
+	cat.quit()
+	s.wait(time.Minute)
+	ann.wake()
+	s.wait(10 * time.Minute)
+	unmet.Bound(t, ann.gone(), "after ten minutes, the last leaver has ended: %v", ann.gone())
+}
+
+func TestSeedInWhichAGapIsGivenUpAsANeighbourGetsItsAncestors(t *testing.T) {
+	t.Parallel()
+	_, err := Drawing{Size: 1, Owned: true, MockCiphers: true}.Try(budgeted(t), 91013370)
+	unmet.Bound(t, err == nil, "a newcomer gives up what its neighbour has logged 0.1 s before: %.200v", err)
+}

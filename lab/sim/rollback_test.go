@@ -116,3 +116,8 @@ func TestAMessageIsDatedUntilTheFirstRoundHasEndedThoughAStreamFlows(t *testing.
 	s.wait(10 * time.Second)
 	s.expect(phone.channel.Unconfirmed(phone.say("later")).Date == 0, "a later one needs none")
 }
+
+// An older copy publishes its outbox again, which the others have had and trimmed, with messages that may repeat heights.
+func TestSeedInWhichAnOldOutboxWasReportedAsAGap(t *testing.T) {
+	replay(t, Drawing{Overrun: true}, 91000973)
+}

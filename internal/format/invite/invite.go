@@ -197,7 +197,23 @@ func Parse(text string) (Invite, error) {
 	if found.Secret == (wire.Secret{}) {
 		return Invite{}, failure
 	}
+	if startsOther(text, found.Secret) {
+		return Invite{}, errSeveral
+	}
 	return found, nil
+}
+
+// unbrokenStart matches more of an invite than words could make by chance.
+var unbrokenStart = regexp.MustCompile(stem + "(?:" + openVersion + "|" + ownedVersion + ")([a-z0-9]{16})")
+
+// startsOther reports whether text has the start of an invite with another secret, which may be cut short or damaged.
+func startsOther(text string, secret wire.Secret) bool {
+	for _, match := range unbrokenStart.FindAllStringSubmatch(strings.ToLower(text), -1) {
+		if start, err := encoding.DecodeString(match[1]); err == nil && !bytes.HasPrefix(secret[:], start[1:]) {
+			return true
+		}
+	}
+	return false
 }
 
 func lettersAndDigits(text string) string {

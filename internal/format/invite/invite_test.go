@@ -151,3 +151,12 @@ func TestIntroducersByName(t *testing.T) {
 		}
 	}
 }
+
+func TestACutInviteIsNotPassedOverForAnotherChannels(t *testing.T) {
+	cut := Invite{Secret: wire.Secret{9, 31: 255}}.String()[:50]
+	for _, text := range []string{cut + "\n> " + sampleText, sampleText + "\n" + strings.ToUpper(cut)} {
+		if _, err := Parse(text); !errors.Is(err, errSeveral) {
+			t.Errorf("%q gives %v, want %v", text, err, errSeveral)
+		}
+	}
+}

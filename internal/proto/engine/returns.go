@@ -77,27 +77,14 @@ func (c *Channel) republishEarly() {
 	c.early, c.chain.Last, c.chain.At = recovery.Early{}, wire.ID{}, mono.LongAgo
 	early := slices.DeleteFunc(sent.Unshared(), func(b *wire.Bundle) bool { return !c.store.Durable(b.ID) || len(b.Raw) > wire.MaxPayload })
 	for len(early) > 0 {
-		count := fitting(early)
+		count := sent.Fitting(early)
 		b := c.chain.Pack(c.now(), nil, early[:count])
-		if slices.ContainsFunc(early[:count], sent.MayRepeat) {
+		if sent.MayRepeat(early[0]) {
 			b = wire.Repeating.Pack(c.ID(), c.node.key, b.Parents, batch.MessagesOf(early[:count]))
 		}
 		c.retryLaterIf(c.publishOnceSynced(b))
 		c.chain.Last, c.chain.At, early = b.ID, c.now(), early[count:]
 	}
-}
-
-// fitting returns how many of the messages go in one packed bundle, with room to spare for its parents.
-func fitting(messages []*wire.Bundle) (count int) {
-	bytes, cites := 0, 0
-	for _, b := range messages[:min(len(messages), wire.MaxMessages)] {
-		bytes, cites = bytes+len(b.Raw), cites+len(b.Cites)
-		if count > 0 && (bytes > wire.MaxBundle/4 || cites > wire.MaxCites/2) {
-			break
-		}
-		count++
-	}
-	return count
 }
 
 // prepareReturns is called before any bundle enters the log. If it fails, the bundle must wait.

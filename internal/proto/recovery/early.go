@@ -89,3 +89,17 @@ func (e *Early) MayRepeat(b *wire.Bundle) bool {
 	date := b.Messages[0].Date
 	return date == 0 && e.undated || date > 0 && date <= e.forgottenDate
 }
+
+// Fitting returns how many of the messages go in one packed bundle, with room to spare for its parents. Readers report
+// all that they have trimmed of a bundle that may repeat, so it holds only such messages, or none.
+func (e *Early) Fitting(messages []*wire.Bundle) (count int) {
+	bytes, cites := 0, 0
+	for _, b := range messages[:min(len(messages), wire.MaxMessages)] {
+		bytes, cites = bytes+len(b.Raw), cites+len(b.Cites)
+		if count > 0 && (bytes > wire.MaxBundle/4 || cites > wire.MaxCites/2 || e.MayRepeat(b) != e.MayRepeat(messages[0])) {
+			break
+		}
+		count++
+	}
+	return count
+}

@@ -90,4 +90,7 @@ func TestEarlyMessagesThatTheOriginalDeliveredAreNotPublishedAgain(t *testing.T)
 	if got := e.Unshared(); !slices.Equal(got, []*wire.Bundle{repeating, later}) || !e.MayRepeat(repeating) || e.MayRepeat(later) {
 		t.Errorf("%d are published again; may repeat: %v, %v", len(got), e.MayRepeat(repeating), e.MayRepeat(later))
 	}
+	if count := e.Fitting([]*wire.Bundle{own(at(3), 0), repeating}); count != 1 {
+		t.Errorf("a bundle takes %d messages, of which one cannot repeat and would be reported as a gap", count)
+	}
 }
