@@ -33,7 +33,7 @@ A second model read them, and had the first and the third narrowed.
 
 | Seeds | State |
 | --- | --- |
-| 57033881, and by its symptom 57040082 | Phones adopt a fleet from the one keeper that an unfinished attach has reached. That is wiped, and no app attaches again. |
-| 57040860 | Under a full quota, a cold waker's messages stay unconfirmed behind some that a member from now has skipped. Probably each wake asks about those again. |
+| 57033881, 57040082 | [Fixed since](bugs/half-attached-fleet-is-adopted.md) |
+| 57040860 | [Fixed since](bugs/refused-message-takes-stored-wait.md) |
 | 57031368, at some timings | A member from now marks messages late for a second before the entry that warrants it |
 | 57031333, 57011445 and 56001683, at some timings | With many gaps or high loss, 40 minutes can be too few. In the first two, searches that had ended stayed undecided for many wakes, probably for want of a neighbour's cut. |

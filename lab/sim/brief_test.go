@@ -31,6 +31,12 @@ func TestSeedsThatHaveStrandedBriefSleepers(t *testing.T) {
 		"only a neighbour names a lost head":       {56002365},
 		"a receipt takes a meeting":                {56002020, 56002942},
 		"a keeper gets what is searched for":       {56000248},
+		"an attach reaches only one keeper":        {57033881, 57040082},
+		"keepers pass many side branches":          {83080146},
+		"refused messages precede the others":      {57040860},
+		"most keepers move during an attach":       {91002638},
+		"links take most of each wake":             {91009843},
+		"a parked message defers a gap":            {84005267},
 	} {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
@@ -47,9 +53,9 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		57033881: "phones adopt a fleet of which one keeper has the channel, and nobody attaches it again once that is wiped",
-		57040082: "no keeper has the channels of a fleet that the phones have adopted",
-		57040860: "under a full quota, a cold waker's messages stay unconfirmed at a member from now",
+		91018624: "a report of a missing message crosses a keeper's claim",
+		84002770: "a report of a missing message crosses a keeper's claim",
+		91002800: "under a full quota, an author meets the others too briefly for a receipt",
 		57031368: "with some timing, a member from now marks messages late a second before the entry that warrants it",
 	} {
 		_, err := briefDrawing.Try(budgeted(t), seed)

@@ -17,8 +17,9 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		63188: "beside full keepers, messages need a receipt",
-		63277: "a phone must give the keepers its message",
+		63188:    "beside full keepers, messages need a receipt",
+		63277:    "a phone must give the keepers its message",
+		72000379: "the only keeper that took a ticket is wiped",
 	} {
 		if _, err := briefInTunnels.Try(budgeted(t), seed); err != nil {
 			t.Errorf("%s: %v", story, err)
@@ -34,7 +35,6 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		72000345: "at a round trip of 315 ms, a phone's attach is never answered, and it stays behind; the cause is not traced",
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
-		72000379: "the only keeper that took a ticket is wiped, and the app does not repeat its unfinished attach",
 	} {
 		_, err := briefInTunnels.Try(budgeted(t), seed)
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
