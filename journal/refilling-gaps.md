@@ -11,6 +11,20 @@
 
 The second try held its progress in memory, and had no bound. Now the open gaps always stand for what is lacking, and they are on disk. A stretch that stalls ends without a search, since the member has done without it before.
 
+## Old history is no head
+
+The stretches then [spread to the neighbours](bugs/refill-spreads-to-neighbours.md). The wrong rule was older than the refill: the store took each bundle for a head.
+
+| Option | Outcome |
+| --- | --- |
+| Leave such heads out of summaries | Not built. The member's next message would still cite them. |
+| Make no head of what the borrowed cut covers | Not built. A cut proves no ancestry, so a message could overtake what its author had read. |
+| Make no head of what the log is proven to follow | One small reader still lost its ten newest lines to 88 older ones (real). |
+| Also check the room on arrival | The readers kept their lines, but in one run Bob got 193 old ones (real). A trace of further runs showed gaps that came before they were marked as cited. |
+| **Also mark the next gaps as they are given up, and drop bundles that were fetched for a message which has come** | Bob got none in six runs (real). |
+
+The same change [reached the members that were left out](bugs/refill-left-members-out.md).
+
 ## What is left
 
-Under a start from now, a member cannot tell the history that it chose to skip from what it gave up later: the two cuts are merged. To keep them apart needs a new field in the store's file of waivers.
+Skipping still passes for trimming, so the history is given up first and comes late. A new frame could tell the two apart. But if the holders never returned, a member with a retention limit would then wait for its app.

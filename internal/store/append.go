@@ -65,6 +65,16 @@ func (s *Store) AppendExactly(b *wire.Bundle) error {
 	return s.Append(b)
 }
 
+// AppendAncestor is Append for a bundle that a logged one is proven to follow. It does not become a head.
+func (s *Store) AppendAncestor(b *wire.Bundle) error {
+	err := s.Append(b)
+	if err == nil {
+		s.heads = without(s.heads, []wire.ID{b.ID})
+		s.waivers.Fill(b)
+	}
+	return err
+}
+
 // lateApart returns the late messages of b, if they must and can go first.
 func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	v := &s.waivers

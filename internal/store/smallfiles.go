@@ -26,7 +26,8 @@ var smallFiles = map[string]func(*Store) []byte{
 	past.WaivedName + smallfile.TwinSuffix:    (*Store).waivedData,
 	past.PassedName:                           func(s *Store) []byte { v := s.waivers.Stored(); return v.AppendFormat2(nil) },
 	past.BorrowedName:                         func(s *Store) []byte { v := s.waivers.Stored(); return v.Borrowed.Append(nil) },
-	past.SkippedName:                          (*Store).skippedData,
+	past.SkippedName:                          func(s *Store) []byte { return past.CutData(s.waivers.Stored().SkippedCut) },
+	past.StartName:                            func(s *Store) []byte { return past.CutData(s.waivers.Stored().StartCut) },
 	age.FileName:                              func(s *Store) []byte { return s.clock.Append(nil) },
 }
 
@@ -38,13 +39,6 @@ func (s *Store) forgottenData() []byte { return s.past.Forgotten.Append(nil) }
 func (s *Store) waivedData() []byte {
 	v := s.waivers.Stored()
 	return v.Append(nil)
-}
-
-func (s *Store) skippedData() []byte {
-	if v := s.waivers.Stored(); v.SkippedCut != nil {
-		return v.SkippedCut.Append(nil)
-	}
-	return nil
 }
 
 // unreadFiles is the small files whose reads have failed, and the error of the first.

@@ -25,7 +25,7 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 	var near, far cut.Cut
 	near.Add(wire.Chain{1}, 5)
 	far.Add(wire.Chain{2}, 9)
-	must(t, errors.Join(waive(s, Waiver{Cut: near, Floor: 6, SkipUnder: 6}), waive(s, Waiver{Cut: far, Floor: 10, Gaps: []wire.ID{{Height: 9}}})))
+	must(t, errors.Join(waive(s, Waiver{Cut: near, Floor: 6, SkipUnder: 6, Start: 6}), waive(s, Waiver{Cut: far, Floor: 10, Gaps: []wire.ID{{Height: 9}}})))
 	s.clock.Parse(binary.AppendVarint(nil, 7)) // it was set back by as many seconds
 	s.clock.Due, s.maintenanceDue = true, true
 	if must(t, s.Flush()); bare {
@@ -44,7 +44,7 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 func knowledge(t *testing.T, s *Store) string {
 	forgotten := s.Forgotten()
 	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Horizon(), forgotten.Append(nil), s.past.Runs, s.past.Ledgers,
-		s.waivedData(), s.waivers.Borrowed.Append(nil), s.skippedData(), s.clock.Append(nil)})
+		s.waivedData(), s.waivers.Borrowed.Append(nil), past.CutData(s.waivers.SkippedCut), past.CutData(s.waivers.StartCut), s.clock.Append(nil)})
 }
 
 // badSectors fails the reads of each of those files until it is replaced.

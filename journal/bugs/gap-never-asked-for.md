@@ -6,4 +6,4 @@
 - **Fix.** A member asks each new neighbour for what it has given up by itself, and fetches the ancestors [a stretch at a time](../refilling-gaps.md).
 - **Test.** Seen to fail before: `TestWhatWasGivenUpBesideANewcomerComesOnceItsHolderIsBack`. With our first fix: `TestAGapThatTurnsUpPushesNoNewerMessageOut`, `TestAGapThatTurnsUpInPartIsNotMissingAgain`.
 - **Cost,** by the code. Up to 256 questions to each new neighbour. History comes late that would have stayed out, and each stretch counts as a gap.
-- **Left.** Dan still gives the lines up first. A phone that only visits (`visitor_never_refills_gap`), or whose log is over half full, does not fetch them. A member from now gets only the top of a gap under its start (`from_now_gets_only_top_of_low_gap`).
+- **Left.** Dan still gives the lines up first. Some members [were left out](refill-left-members-out.md) at first.

@@ -1,7 +1,9 @@
-# History that one member refills spreads to its neighbours (open)
+# History that one member refilled spread to its neighbours
 
 - **Found by** a model that tested [our fix](../refilling-gaps.md), at b6981daf (`neighbours_refill_pushes_out_newest`, `neighbours_refill_reaches_from_now`). Both cases pass at 027ec258.
-- **How it shows** (real). A neighbour that kept 1 MiB took the history in too, and trimmed its ten newest lines for it. One from now logged up to 1,869 of 3,001 lines from before its join.
-- **Cause,** suspected. Each stretch is a new head, or is announced as parked. Neighbours fetch any head that they lack, with no check of room or start.
-- **Why the fix stays.** Without it confirmed messages never reach a member. Here all do, and others come that were not wanted.
-- **To try.** Name no head that a logged bundle already cites. If that is not enough, undo the refill, and let a member tell its neighbours' skipping from trimming by a new frame.
+- **How it showed** (real). A neighbour that kept 1 MiB took the history in too, and trimmed its ten newest lines for it. One from now logged up to 1,869 of 3,001 lines from before its join.
+- **Cause.** The store made a head of every bundle, also of one that the log already cited. Neighbours fetch every head. And room was checked when a gap was asked for, but not when it came.
+- **Fix.** What the log is proven to follow becomes no head, and is not relayed. It is dropped if the room has run out. Neighbours with the same gap get an unasked answer, which the others ignore.
+- **Test.** Seen to fail before: `TestARefillReachesNoNeighbourThatDoesNotWantIt`.
+- **Cost,** by the code. A refill lists nothing, so it takes a round trip for each level of cites, and two more commits for every eight. The file `waived` has new kinds of entry.
+- **Left.** A gap still becomes a head if nothing proves that the log cites it, as when an earlier version gave it up. That one bundle spreads.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,4 +90,144 @@ func TestAGapThatTurnsUpInPartIsNotMissingAgain(t *testing.T) {
 	dan.restart()
 	ann.restart()
 	dan.hears(2*time.Minute, lines...)
+}
+
+// pastAStream has the readers sleep through a stream, and give it up beside a newcomer. Its authors are then off.
+func pastAStream(s *story, authors []*person, rate int, lasts time.Duration, readers ...*person) (newcomer *person, lines []wire.ID) {
+	welcome := authors[0].say("welcome")
+	s.wait(time.Minute)
+	for _, p := range readers {
+		p.hears(time.Minute, welcome)
+		p.kill()
+	}
+	before := len(authors[0].logged())
+	s.stream(rate, lasts, authors...)
+	s.wait(time.Minute)
+	lines, newcomer = authors[0].logged()[before:], s.joinFromNow()
+	hello := authors[0].say("hello")
+	newcomer.hears(time.Minute, hello)
+	for _, p := range authors {
+		p.kill()
+	}
+	for _, p := range readers {
+		p.restart()
+	}
+	for _, p := range readers {
+		p.hears(3*searchTime, hello)
+	}
+	s.wait(time.Hour)
+	return newcomer, lines
+}
+
+func TestARefillReachesNoNeighbourThatDoesNotWantIt(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{3, 100} { // lone messages, and packed ones
+		s := newStory(t, setting{})
+		people := s.gather(5)
+		ann, dan, small := people[0], people[3], people[4]
+		dan.retain(100<<20, 0)
+		small.retain(128<<10, 0)
+		bob, lines := pastAStream(s, people[:3], rate, time.Duration(900/rate)*time.Second, dan, small)
+		skipped := slices.DeleteFunc(slices.Clone(lines), func(id wire.ID) bool { return bob.has(id) })
+		ann.restart()
+		dan.hears(5*time.Minute, lines[len(lines)/2])
+		dan.say("halfway")
+		dan.losePower()
+		dan.restart()
+		dan.hears(5*time.Minute, lines...)
+		dan.kill()
+		dan.restart()
+		last := dan.say("I have it all")
+		for _, p := range []*person{bob, small} {
+			p.hears(time.Minute, last)
+			got := slices.DeleteFunc(slices.Clone(skipped), func(id wire.ID) bool { return !p.has(id) })
+			s.expect(len(got) == 0, "at %d a second, phone %d gets none of the history, not %d lines", rate, p.index, len(got))
+		}
+	}
+}
+
+func TestARefillReachesANeighbourWithTheSameGap(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, dan, eve := s.trio()
+	dan.retain(100<<20, 0)
+	eve.retain(100<<20, 0)
+	_, lines := pastAStream(s, []*person{ann}, 2, time.Minute, dan, eve)
+	s.keepApart(ann.index, eve.index)
+	ann.restart()
+	eve.hears(5*time.Minute, lines...)
+}
+
+func TestAFullLogTrimsOlderMessagesForAGap(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, dan := s.pair()
+	dan.retain(1<<20, 0)
+	for range 150 {
+		dan.hears(time.Minute, ann.say(strings.Repeat("x", 10_000)))
+	}
+	_, lines := pastAStream(s, []*person{ann}, 2, 20*time.Second, dan)
+	ann.restart()
+	dan.hears(2*time.Minute, lines...)
+}
+
+func TestAMemberFromNowRefillsAGapUnderItsStartAndNothingOlder(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, cay := s.pair()
+	s.stream(2, 20*time.Second, ann)
+	s.allArrive(time.Minute)
+	s.cut(cay)
+	s.stream(2, 5*time.Minute, ann)
+	s.wait(time.Minute)
+	older, dan := ann.logged(), s.joinFromNow()
+	dan.hears(time.Minute, ann.say("welcome"))
+	s.wait(time.Minute)
+	dan.kill()
+	older = slices.DeleteFunc(older, func(id wire.ID) bool { return dan.has(id) })
+	var lines []wire.ID
+	for range 20 {
+		lines = append(lines, cay.say(strings.Repeat("x", 10_000)))
+	}
+	s.heal(cay)
+	ann.hears(5*time.Minute, lines...)
+	s.wait(time.Minute)
+	bob := s.joinFromNow()
+	hello := ann.say("hello")
+	bob.hears(time.Minute, hello)
+	ann.kill()
+	cay.kill()
+	dan.restart()
+	dan.hears(3*searchTime, hello)
+	s.wait(time.Hour)
+	dan.kill()
+	dan.restart()
+	ann.restart()
+	dan.hears(2*time.Minute, lines...)
+	s.wait(time.Hour)
+	got := slices.DeleteFunc(older, func(id wire.ID) bool { return !dan.has(id) })
+	s.expect(len(got) <= 1, "Dan gets only the older line that Cay's cite, not %d", len(got))
+}
+
+func TestALeaverStaysForARefill(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, dan := s.pair()
+	dan.retain(100<<20, 0)
+	_, lines := pastAStream(s, []*person{ann}, 2, 5*time.Minute, dan)
+	ann.restart()
+	ann.depart()
+	dan.hears(10*time.Minute, lines...)
+	s.within(10*time.Minute, "Ann has gone", ann.gone)
+}
+
+func TestALeaverDoesNotStayForAGapThatItCannotFill(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	_, cay, dan, lines, _ := pastAGap(s, 100<<20, 600, 1000)
+	cay.restart()
+	cay.retain(100<<20, 0)
+	cay.depart()
+	dan.hears(10*time.Minute, lines[301:]...)
+	s.within(10*time.Minute, "Cay has gone", cay.gone)
 }

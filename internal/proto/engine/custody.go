@@ -50,8 +50,8 @@ func (c *Channel) openCustody() {
 	c.syncer = reconcile.NewSyncer(c.queue, (*member)(c), c.node.rand)
 	c.history = history.New(c.queue, (*historian)(c))
 	c.history.Resume(c.settings.Waits)
-	c.horizon = horizon.New(c.store, c.graph, c.held, &c.settings, c.history)
-	c.graph.Recalls, c.horizon.SureRoom = c.horizon.Recalls, func() int64 { l, _ := (*enrolled)(c).Limits(); return l.Bytes }
+	c.horizon = horizon.New(c.store, c.graph, c.held, &c.settings, c.history, func() int64 { l, _ := (*enrolled)(c).Limits(); return l.Bytes })
+	c.graph.Recalls = c.horizon.Recalls
 	c.doubts = horizon.NewDoubts(c.queue, (*services)(c), c.store, &c.settings)
 	c.newcomer = c.settings.Joining && c.settings.Invited
 }

@@ -12,12 +12,15 @@ import (
 
 // A message that the app has given up may turn up at a neighbour. That names only its heads, and what follows the
 // message may be one already. So the member asks: each new neighbour, and all of them ever more rarely after a give-up.
+// Once it has got one it tells the others, who may have given up the same.
 
 const (
 	// firstAsk is the first pause between two such questions to all. They end when it has doubled to rarestSearch, but for a keeper's.
 	firstAsk = 2 * time.Second
 	// A neighbour gets askBatch questions every askEvery, and each up to askTries times, until it has answered that it lacks the ID.
 	askBatch, askEvery, askTries = 16, time.Second, 8
+	// maxLacks is how many such answers are remembered: more than a member has gaps to ask for.
+	maxLacks = 512
 )
 
 type asking struct {
@@ -31,6 +34,13 @@ type asking struct {
 type question struct {
 	id    wire.ID
 	tries int
+	// held is true once the neighbour has said that it holds the ID.
+	held bool
+}
+
+// asked returns the index of the open question for id, or -1.
+func (n *neighbour) asked(id wire.ID) int {
+	return slices.IndexFunc(n.questions, func(q question) bool { return q.id == id })
 }
 
 func (h *History) beginAsking(now mono.Time) { h.askAt, h.askPause = now.Add(firstAsk), firstAsk }
@@ -55,6 +65,32 @@ func (h *History) askForPassed(now mono.Time, peers ...*mesh.Peer) bool {
 	return len(ids) > 0
 }
 
+// askFillers asks for new gaps at once, but only the neighbours that have held an earlier one.
+func (h *History) askFillers(now mono.Time, ids []wire.ID) {
+	for _, p := range h.member.Peers() {
+		for _, id := range ids {
+			if n := h.neighbours.At(p); n.fills && n.asked(id) < 0 && len(n.questions) < askBatch {
+				h.searcher.Ask(now, p, id)
+				h.expect(now, n, id)
+			}
+		}
+	}
+}
+
+// expect opens a question that needs no asking before the next batch.
+func (h *History) expect(now mono.Time, n *neighbour, id wire.ID) {
+	n.questions, h.batchAt = append(n.questions, question{id: id, tries: 1}), min(h.batchAt, now.Add(askEvery))
+}
+
+// tellFilled gives the other neighbours the answer that they would now get for id. One that does not want it ignores that.
+func (h *History) tellFilled(now mono.Time, source *mesh.Peer, id wire.ID) {
+	for _, p := range h.member.Peers() {
+		if p != source {
+			h.searcher.tell(now, p, &search{id: id, held: true}, true)
+		}
+	}
+}
+
 // askBatches asks each neighbour its next questions, which then go to the back.
 func (h *History) askBatches(now mono.Time) {
 	h.batchAt = mono.Never
@@ -62,9 +98,13 @@ func (h *History) askBatches(now mono.Time) {
 		n := h.neighbours.At(p)
 		for range min(len(n.questions), askBatch) {
 			q := n.questions[0]
-			if n.questions = n.questions[1:]; q.tries < askTries && !h.member.Serves(q.id) {
+			n.questions = n.questions[1:]
+			switch came := h.member.Serves(q.id); {
+			case came && q.held:
+				h.tellFilled(now, p, q.id)
+			case !came && q.tries < askTries:
 				h.searcher.Ask(now, p, q.id)
-				n.questions = append(n.questions, question{q.id, q.tries + 1})
+				n.questions = append(n.questions, question{q.id, q.tries + 1, q.held})
 			}
 		}
 		if len(n.questions) > 0 {
@@ -74,13 +114,28 @@ func (h *History) askBatches(now mono.Time) {
 }
 
 // takeAnswer leaves a question open if the neighbour holds the ID, since the fetch may fail.
-func (h *History) takeAnswer(from *mesh.Peer, said frame.Search) {
+func (h *History) takeAnswer(now mono.Time, from *mesh.Peer, said frame.Search) {
 	n := h.neighbours.At(from)
-	switch at := slices.IndexFunc(n.questions, func(q question) bool { return q.id == said.ID }); {
-	case !said.Reply || at < 0:
-	case said.Claim != nil && said.Claim.Hops == 0:
-		h.Offers = append(h.Offers, Offer{from, said.ID})
-	default:
+	switch at := n.asked(said.ID); {
+	case !said.Reply:
+	case said.Claim != nil && said.Claim.Hops == 0 && slices.Contains(h.member.Passed(), said.ID):
+		if at < 0 {
+			at = len(n.questions)
+			h.expect(now, n, said.ID)
+		}
+		n.fills, n.questions[at].held, h.Offers = true, true, append(h.Offers, Offer{from, said.ID})
+	case at >= 0:
 		n.questions = slices.Delete(n.questions, at, at+1)
+		if !slices.Contains(n.lacks, said.ID) {
+			n.lacks = append(n.lacks[max(0, len(n.lacks)+1-maxLacks):], said.ID)
+		}
 	}
+}
+
+// MayGet reports whether a neighbour has yet to say that it lacks one of those gaps. That neighbour is asked.
+func (h *History) MayGet(now mono.Time, ids []wire.ID) bool {
+	unsure := slices.DeleteFunc(slices.Clone(h.member.Peers()), func(p *mesh.Peer) bool {
+		return !slices.ContainsFunc(ids, func(id wire.ID) bool { return !slices.Contains(h.neighbours.At(p).lacks, id) })
+	})
+	return len(unsure) > 0 && h.askForPassed(now, unsure...)
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -34,25 +35,25 @@ type Neighbours interface {
 
 // Horizon is one member's.
 type Horizon struct {
-	// SureRoom returns how large the log is sure to be let grow, or 0 for any size.
-	SureRoom func() int64
-
 	store      *store.Store
 	graph      *causal.Graph
 	held       *holdings.Holdings
 	settings   *folder.Settings
 	neighbours Neighbours
+	sureRoom   func() int64
 
 	// refetched holds the latest trimmed bundles that were fetched again to be recognised.
 	refetched []*wire.Bundle
 	low       lowBranch
 	holes     holes
 	siblings  siblingTops
+	// refillsUntil is when a refill counts as over, if nothing more comes for it.
+	refillsUntil mono.Time
 }
 
-// New returns the horizon of a store.
-func New(s *store.Store, graph *causal.Graph, held *holdings.Holdings, settings *folder.Settings, neighbours Neighbours) *Horizon {
-	return &Horizon{SureRoom: func() int64 { return settings.RetainBytes }, store: s, graph: graph, held: held, settings: settings, neighbours: neighbours}
+// New returns the horizon of a store. SureRoom returns how large the log is sure to be let grow, or 0 for any size.
+func New(s *store.Store, graph *causal.Graph, held *holdings.Holdings, settings *folder.Settings, neighbours Neighbours, sureRoom func() int64) *Horizon {
+	return &Horizon{store: s, graph: graph, held: held, settings: settings, neighbours: neighbours, sureRoom: sureRoom}
 }
 
 // Append logs b, or counts it as delivered if it was trimmed here. Whatever that may leave undelivered is
@@ -72,20 +73,24 @@ func (h *Horizon) Append(b *wire.Bundle) (recognised bool, err error) {
 		return false, ErrWaiving
 	}
 	if b.Contents.Low >= h.store.FetchFrom() {
-		return false, h.store.AppendExactly(b)
+		return false, h.log(b)
 	}
 	w := h.store.WaiverFor(b)
 	if h.store.SkipsAncestors(b) {
 		w.LateUnder = max(w.LateUnder, b.ID.Height)
 	}
-	if w.Gaps = append(w.Gaps, h.nextGaps(b)...); w.Marks() {
+	next := h.nextGaps(b)
+	if h.precedesLog(b.ID) {
+		w.Cited = next
+	}
+	if w.Gaps = append(w.Gaps, next...); w.Marks() {
 		if err := h.store.ReadFault(); err != nil { // what seems to be lacking may be here
 			return false, err
 		}
 		return false, h.waiveFirst(w)
 	}
 	if !h.store.Old(b) {
-		if err := h.store.AppendExactly(b); err != nil {
+		if err := h.log(b); err != nil {
 			return false, err
 		}
 	}

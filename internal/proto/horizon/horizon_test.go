@@ -15,7 +15,7 @@ import (
 
 func newHorizon(t *testing.T) (*holdingstest.Member, *horizon.Horizon) {
 	m := holdingstest.New(t)
-	return m, horizon.New(m.Store, m.Graph, m.Holdings, &m.Settings, nil)
+	return m, horizon.New(m.Store, m.Graph, m.Holdings, &m.Settings, nil, func() int64 { return m.Settings.RetainBytes })
 }
 
 func TestBundleUnderALostStartWaitsForTheWaiverAndIsMarkedLate(t *testing.T) {
@@ -56,7 +56,7 @@ func TestAMemberThatHasLatelyGivenUpALowMessageVouchesForNoEarlierJoin(t *testin
 		Channel: m.Channel, Wall: func() time.Time { return time.Unix(2e9, 0).Add(steady) }, Steady: func() time.Duration { return steady },
 	})
 	m.Check(err)
-	h := horizon.New(m.Store, nil, nil, &m.Settings, nil)
+	h := horizon.New(m.Store, nil, nil, &m.Settings, nil, func() int64 { return m.Settings.RetainBytes })
 	for range 5 {
 		m.Check(m.Store.AppendExactly(m.Write(m.Store.Heads()...)))
 	}

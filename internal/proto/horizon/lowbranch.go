@@ -28,9 +28,9 @@ type lowBranch struct {
 	cameAt mono.Time
 }
 
-// NoteLowBranch takes each arrival, once it has been delivered or parked.
-func (h *Horizon) NoteLowBranch(now mono.Time, a *fetch.Arrival) {
-	if b := a.Bundle; !a.Asked || b.ID.Height >= h.store.FetchFrom() || !h.graph.Holds(b.ID) || h.skips(b) {
+// noteLowBranch takes each arrival, once it has been delivered or parked.
+func (h *Horizon) noteLowBranch(now mono.Time, a *fetch.Arrival) {
+	if b := a.Bundle; !a.Asked || b.ID.Height >= h.store.FetchFrom() || !h.graph.Holds(b.ID) || h.store.InSkipped(b) {
 		return
 	}
 	if now.Sub(h.low.cameAt) > lowPause {
@@ -39,10 +39,14 @@ func (h *Horizon) NoteLowBranch(now mono.Time, a *fetch.Arrival) {
 	h.low.count, h.low.cameAt = h.low.count+1, now
 }
 
-// BesideLowBranch reports whether a is trimmed or skipped history that has only come because it was listed.
-func (h *Horizon) BesideLowBranch(a *fetch.Arrival) bool {
-	b := a.Bundle
-	return a.Listed && b.ID.Height < h.store.FetchFrom() && !h.held.Holds(b.ID) && h.skips(b) && !h.store.GivenUp(b.ID) &&
+// besideLowBranch reports whether a is trimmed or skipped history that has only come because it was listed.
+func (h *Horizon) besideLowBranch(a *fetch.Arrival) bool {
+	return a.Listed && h.unneeded(a.Bundle)
+}
+
+// unneeded reports whether b is such history, and nothing waits for it.
+func (h *Horizon) unneeded(b *wire.Bundle) bool {
+	return b.ID.Height < h.store.FetchFrom() && !h.held.Holds(b.ID) && h.store.InSkipped(b) && !h.store.GivenUp(b.ID) &&
 		!h.graph.Awaits(b.ID) && !slices.ContainsFunc(b.Contents.Messages, h.graph.Awaits)
 }
 
@@ -60,7 +64,7 @@ func (h *Horizon) Walk(bundles []*wire.Bundle, named []wire.ID, take func(*wire.
 	wanted := map[wire.ID]bool{}
 	for _, b := range bundles {
 		low := len(named) > 0 && b.ID.Height < h.store.FetchFrom()
-		if low && !wanted[b.ID] && !h.graph.Awaits(b.ID) && !slices.Contains(named, b.ID) {
+		if low && !wanted[b.ID] && !h.graph.Awaits(b.ID) && !slices.Contains(named, b.ID) || h.overflows(b) {
 			continue
 		}
 		if take(b); low && h.graph.Holds(b.ID) && !h.IgnoresCites(b) {
@@ -68,5 +72,8 @@ func (h *Horizon) Walk(bundles []*wire.Bundle, named []wire.ID, take func(*wire.
 				wanted[id] = true
 			}
 		}
+	}
+	if len(named) > 0 {
+		h.endPage(bundles)
 	}
 }

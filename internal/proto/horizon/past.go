@@ -40,6 +40,11 @@ func (h *Horizon) passed(id wire.ID) bool {
 	return (unspread || id.Height >= max(waived.Start, waived.Floor)) && h.stillLacks(id)
 }
 
+// Passed returns the latest gaps of that kind.
+func (h *Horizon) Passed() []wire.ID {
+	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.passed(id) })
+}
+
 func (h *Horizon) stillLacks(id wire.ID) bool {
 	return h.store.GivenUp(id) && h.store.Lookup(id) == store.Absent
 }

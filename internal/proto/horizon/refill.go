@@ -2,59 +2,149 @@ package horizon
 
 import (
 	"slices"
+	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/fetch"
+	"kestrel.example/skein/internal/store"
 )
 
 // A gap stands for all that it follows. Those who were in reach may have trimmed or skipped what an absent member holds, and no
 // height shows whether that was written before this one joined. So a gap that turns up brings its ancestors, a stretch at a
 // time. Wherever a stretch ends, what it cites becomes the next gap, so that nothing waits for long and no hole goes unlisted.
+//
+// A refill is the member's own affair. It takes only what its log is proven to follow, and none of that becomes a head or is relayed.
 
-// stretch is how many bytes may be parked for that. New messages wait behind them on a visit.
-const stretch = 64 << 10
+// A stretch ends stretchDepth cites under its gap, or once stretchBytes are parked. A Sync may wait for it.
+const stretchDepth, stretchBytes = 7, 64 << 10
 
-// refills reports whether the member may have given such history up without its app's word, and has room for it.
-// It is logged last, so a limit would trim newer messages for it.
-func (h *Horizon) refills(height uint64) bool {
-	automatic := h.settings.RetainBytes > 0 || h.settings.RetainAge > 0 || height < h.store.Waived().Start
-	if !automatic || h.keeps() {
-		return false
+// refillEcho is for how long after a refill's last arrival further answers to its requests may come.
+const refillEcho = 3 * time.Second
+
+// depth returns how many cites of parked bundles lead down to id from a gap that the log cites, if a few do.
+func (h *Horizon) depth(id wire.ID) (cites int, found bool) {
+	if h.store.Skipped() == 0 || id.Height >= h.store.WholeFrom() {
+		return 0, false
 	}
-	room := h.SureRoom()
-	return room == 0 || h.store.LogBytes()+2*stretch <= room/2
+	for ; !h.store.CitesGap(id); cites++ {
+		if found = h.graph.Awaits(id); found {
+			id = h.graph.Waiter(id).Of
+		} else {
+			id, found = h.graph.Enclosing(id)
+		}
+		if !found || cites == longestRun {
+			return 0, false
+		}
+	}
+	return cites, true
 }
 
-// Passed returns the latest gaps that are worth a visit's time: those that never spread, and those under a start from now,
-// which a newer message has cited.
-func (h *Horizon) Passed() []wire.ID {
-	return h.openGaps(func(height uint64) bool { return h.settings.FromNow && height < h.store.Waived().Start })
+// precedesLog reports whether a logged bundle is proven to follow id.
+func (h *Horizon) precedesLog(id wire.ID) bool {
+	_, found := h.depth(id)
+	return found
 }
 
-// Wanted returns those that are worth a question to a neighbour.
-func (h *Horizon) Wanted() []wire.ID { return h.openGaps(h.refills) }
-
-func (h *Horizon) openGaps(also func(height uint64) bool) []wire.ID {
-	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.passed(id) && (!also(id.Height) || !h.stillLacks(id)) })
+// log appends b, and notes the given-up history that it cites. Any other gap is news to the neighbours too when it turns up,
+// and so is whatever fills a keeper's hole.
+func (h *Horizon) log(b *wire.Bundle) error {
+	write := h.store.AppendExactly
+	if h.precedesLog(b.ID) {
+		write = h.store.AppendAncestor
+	}
+	err := write(b)
+	if err == nil && h.store.Skipped() > 0 && !h.keeps() {
+		h.store.NoteCitedGaps(slices.DeleteFunc(slices.Clone(b.Cites), func(id wire.ID) bool { return !h.stillLacks(id) || h.passed(id) }))
+	}
+	return err
 }
 
-// wantsBack reports whether the member wants what it has skipped at a height.
-func (h *Horizon) wantsBack(height uint64) bool {
-	return h.store.Skipped() > 0 && height >= h.store.Horizon() && (!h.settings.FromNow || height >= h.store.Waived().Start) && h.refills(height)
+// Sift has an arrival taken, or the part of it that the member wants. A message is served in its bundle, but the log
+// need not follow the rest of that.
+func (h *Horizon) Sift(now mono.Time, a *fetch.Arrival, take func(*fetch.Arrival)) {
+	parts := h.ancestorsIn(a.Bundle)
+	for _, part := range parts {
+		if h.refillsUntil = now.Add(refillEcho); !h.overflows(part) {
+			take(&fetch.Arrival{Bundle: part, From: a.From, Hop: a.Hop, Holders: a.Holders, Asked: a.Asked, History: true})
+		}
+	}
+	if len(parts) == 0 && !h.besideRefill(now, a) && !h.besideLowBranch(a) {
+		take(a)
+		h.noteLowBranch(now, a)
+	}
 }
 
-// skips reports whether b is skipped history, and no part of a stretch.
+// besideRefill reports whether a is skipped history that a refill has fetched for a message which has come since.
+func (h *Horizon) besideRefill(now mono.Time, a *fetch.Arrival) bool {
+	return a.Asked && now < h.refillsUntil && h.unneeded(a.Bundle) && slices.ContainsFunc(a.Bundle.Contents.Messages, h.held.Holds)
+}
+
+// overflows reports whether b has come for a refill whose room has run out since the member asked. It stays a gap.
+func (h *Horizon) overflows(b *wire.Bundle) bool {
+	return h.regrets(b.ID.Height) && h.store.InSkipped(b) && h.precedesLog(b.ID) && !h.hasRoom(b.ID.Height) && !h.store.Has(b.ID)
+}
+
+// ancestorsIn returns b if the log follows it. Of other skipped history that is not needed whole, it returns the lacking
+// messages that the log follows.
+func (h *Horizon) ancestorsIn(b *wire.Bundle) (parts []*wire.Bundle) {
+	if h.precedesLog(b.ID) {
+		return []*wire.Bundle{b}
+	}
+	if !h.store.InSkipped(b) || h.graph.Awaits(b.ID) || h.store.GivenUp(b.ID) {
+		return nil
+	}
+	for i := range b.Messages {
+		if m := &b.Messages[i]; h.precedesLog(m.ID) && !h.held.Holds(m.ID) {
+			parts = append(parts, m.Alone())
+		}
+	}
+	return parts
+}
+
+// automatic reports whether the member may have given up history of that height without its app's word.
+func (h *Horizon) automatic(height uint64) bool {
+	return !h.keeps() && (h.settings.RetainBytes > 0 || h.settings.RetainAge > 0 || height < h.store.Waived().Start)
+}
+
+// hasRoom reports whether history of that height fits. It is logged last, so a limit must not trim newer messages for it.
+func (h *Horizon) hasRoom(height uint64) bool {
+	room := h.sureRoom()
+	return room == 0 || h.store.LogBytesFrom(height)+2*stretchBytes <= room/2
+}
+
+// Refills returns the latest gaps in history that the member wants back.
+func (h *Horizon) Refills() []wire.ID {
+	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool {
+		return !h.automatic(id.Height) || !h.stillLacks(id) || h.passed(id) || !h.hasRoom(id.Height)
+	})
+}
+
+// regrets reports whether what the member has skipped at a height may be history that it wants back.
+func (h *Horizon) regrets(height uint64) bool {
+	return h.store.Skipped() > 0 && height >= h.store.Horizon() && h.automatic(height)
+}
+
+// choseToSkip reports whether b precedes a join from now.
+func (h *Horizon) choseToSkip(b *wire.Bundle) bool {
+	return h.settings.FromNow && h.store.PrecedesStart(b)
+}
+
+// skips reports whether b is skipped history, and no part of a stretch but its end.
 func (h *Horizon) skips(b *wire.Bundle) bool {
 	if !h.store.InSkipped(b) {
 		return false
 	}
-	return !h.wantsBack(b.ID.Height) || h.graph.Bytes() >= stretch || !slices.ContainsFunc(h.store.Gaps(), func(gap wire.ID) bool {
-		return gap == b.ID || b.Find(gap) != nil || gap.Height > b.ID.Height && h.graph.Holds(gap)
-	})
+	depth, found := h.depth(b.ID)
+	return !found || depth >= stretchDepth || h.graph.Bytes() >= stretchBytes || !h.regrets(b.ID.Height) || !h.hasRoom(b.ID.Height) || h.choseToSkip(b)
 }
 
-// nextGaps returns the parents that b would be logged without, if they are wanted.
+// nextGaps returns the cites that b would be logged without, if they are wanted. A refill that runs out of room still ends in gaps.
 func (h *Horizon) nextGaps(b *wire.Bundle) []wire.ID {
-	return slices.DeleteFunc(slices.Clone(b.Parents), func(id wire.ID) bool { return !h.wantsBack(id.Height) || h.held.Satisfied(id) })
+	if h.choseToSkip(b) || !h.precedesLog(b.ID) && !h.hasRoom(b.ID.Height) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(b.Cites), func(id wire.ID) bool { return !h.regrets(id.Height) || h.held.Satisfied(id) })
 }
 
 // EndsStretch reports whether id is skipped history for which a gap waits. If it does not come at once, it is the next gap.
@@ -65,4 +155,18 @@ func (h *Horizon) EndsStretch(id wire.ID) bool {
 		}
 	}
 	return false
+}
+
+// endPage ends the stretches that a keeper's page has left waiting, since the member may not stay for another.
+func (h *Horizon) endPage(bundles []*wire.Bundle) {
+	var gaps []wire.ID
+	for _, b := range bundles {
+		if h.graph.Holds(b.ID) && h.regrets(b.ID.Height) && h.precedesLog(b.ID) && !h.choseToSkip(b) {
+			gaps = append(gaps, b.Cites...)
+		}
+	}
+	gaps = slices.DeleteFunc(gaps, func(id wire.ID) bool { return h.held.Satisfied(id) || h.graph.Holds(id) || h.graph.Enclosed(id) != nil })
+	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) > 0 && h.store.ReadFault() == nil {
+		h.store.Waive(store.Waiver{Gaps: gaps, Cited: gaps, LateUnder: gaps[len(gaps)-1].Height + 1})
+	}
 }

@@ -19,6 +19,8 @@ const (
 	WaivedName, BorrowedName, PassedName = "waived", "borrowed", "passed"
 	// SkippedName is the small file of waived.SkippedCut. It exists only while that does.
 	SkippedName = "skipped"
+	// StartName is that of waived.StartCut.
+	StartName = "start"
 	// MaxWaived bounds the IDs in that file, at 190 KB.
 	MaxWaived = 4096
 	// MaxGaps is how many of the reported IDs are listed.
@@ -32,6 +34,8 @@ type Waiver struct {
 	Gaps []wire.ID
 	// Unspread is true if no member seemed to have had those gaps, so that their holder may yet bring them.
 	Unspread bool
+	// Cited holds those of them that a logged bundle is proven to follow.
+	Cited []wire.ID
 	// Before holds the last IDs that precede a start from now. They count as delivered.
 	Before []wire.ID
 	// Cut is borrowed from a neighbour. A message that it covers, under Floor, is marked late.
@@ -54,7 +58,10 @@ type waivedKind byte
 
 const (
 	BeforeStart waivedKind = 2
-	GivenUp     waivedKind = 3
+	givenUp     waivedKind = 3
+	// cited is givenUp, and a bundle in the log cites it. Filled is cited, and has come since.
+	cited  waivedKind = 4
+	filled waivedKind = 5
 	// The rest mark the entries of other lists in the same file.
 	unverified waivedKind = 0x80
 	unspread   waivedKind = 0x81
@@ -62,6 +69,8 @@ const (
 	unfollowed waivedKind = 0x82
 	// format1Late marks an entry that is only a height.
 	format1Late waivedKind = 0x83
+	// citedThrough marks one whose height is waived.citedBy.
+	citedThrough waivedKind = 0x84
 )
 
 // waived is the sum of a member's waivers.
@@ -80,6 +89,10 @@ type waived struct {
 	Format1LateUnder                   uint64
 	// SkippedCut is what borrowed was at the last waiver with a SkipUnder, or nil if nothing was borrowed since.
 	SkippedCut *cut.Cut
+	// StartCut is what borrowed was at the member's start, or nil if nothing was borrowed since.
+	StartCut *cut.Cut
+	// citedBy is an index of the log by which all the cited gaps were cited.
+	citedBy uint64
 	// Above is above all that was ever waived.
 	Above uint64
 }
@@ -91,11 +104,25 @@ type Waivers struct {
 	Queued, Durable []Waiver
 	// Rewrite is true if the next commit must write both files, and Listed if it must write the first.
 	Rewrite, Listed bool
+	citing          citing
+}
+
+// GivenUp reports whether id was given up. It may have been delivered since.
+func (v *waived) GivenUp(id wire.ID) bool { return v.IDs[id] >= givenUp }
+
+// Before returns the IDs that precede a start from now, in no order.
+func (v *waived) Before() (ids []wire.ID) {
+	for id, kind := range v.IDs {
+		if kind == BeforeStart {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Late reports whether an earlier entry may depend on m, which has come in b.
 func (v *waived) Late(b *wire.Bundle, m *wire.Message) bool {
-	return v.IDs[b.ID] == GivenUp || v.IDs[m.ID] == GivenUp || m.ID.Height < v.LateUnder ||
+	return v.GivenUp(b.ID) || v.GivenUp(m.ID) || m.ID.Height < v.LateUnder ||
 		m.Format1 && m.ID.Height < v.Format1LateUnder || m.ID.Height < v.Floor && v.Borrowed.CoversMessage(m)
 }
 
@@ -123,11 +150,11 @@ func (v *waived) Add(w Waiver) (gaps []wire.ID) {
 	}
 	for _, id := range w.Gaps {
 		if v.IDs[id] == 0 {
-			v.IDs[id], v.Above, gaps = GivenUp, max(v.Above, id.Height+1), append(gaps, id)
+			v.IDs[id], v.Above, gaps = givenUp, max(v.Above, id.Height+1), append(gaps, id)
 		}
 	}
 	v.Gaps, v.Skipped = append(v.Gaps, gaps...), v.Skipped+uint64(len(gaps))
-	v.Gaps = v.Gaps[max(0, len(v.Gaps)-MaxGaps):]
+	v.boundGaps()
 	if w.Unspread {
 		v.Unspread = slices.Concat(v.Unspread, gaps)
 		v.Unspread = v.Unspread[max(0, len(v.Unspread)-MaxGaps):]
@@ -137,6 +164,10 @@ func (v *waived) Add(w Waiver) (gaps []wire.ID) {
 	} else if v.SkippedCut == nil && v.SkipUnder > 1 && w.Cut.Top() > 0 {
 		before := v.Borrowed.Clone()
 		v.SkippedCut = &before
+	}
+	if v.StartCut == nil && v.Start > 0 && w.SkipUnder == 0 && w.borrows() {
+		before := v.Borrowed.Clone()
+		v.StartCut = &before
 	}
 	v.Borrowed.Merge(w.Cut)
 	v.Floor, v.SkipUnder, v.Start = max(v.Floor, w.Floor), max(v.SkipUnder, w.SkipUnder), max(v.Start, w.Start)
@@ -148,14 +179,21 @@ func (v *waived) Add(w Waiver) (gaps []wire.ID) {
 	return gaps
 }
 
-// shed drops the lowest eighth of the IDs, but for those to keep. One that is cited again is then a gap again.
+// shed drops an eighth of the IDs: the highest that are filled, and then the lowest but for those to keep. One of these that is
+// cited again is then a gap again.
 func (v *waived) shed(keep []wire.ID) {
+	const left = MaxWaived - MaxWaived/8
 	ids := slices.SortedFunc(maps.Keys(v.IDs), wire.ID.Compare)
-	for _, id := range ids[:len(ids)-MaxWaived+MaxWaived/8] {
+	for _, id := range slices.Backward(ids) {
+		if len(v.IDs) > left && v.IDs[id] == filled && !slices.Contains(v.Gaps, id) {
+			delete(v.IDs, id)
+		}
+	}
+	for _, id := range ids[:len(v.IDs)-left] {
 		if slices.Contains(keep, id) {
 			continue
 		}
-		if v.IDs[id] == GivenUp {
+		if v.GivenUp(id) {
 			v.LateUnder = max(v.LateUnder, id.Height+1)
 		}
 		delete(v.IDs, id)
@@ -190,6 +228,9 @@ func (v *waived) AppendFormat2(b []byte) []byte {
 	if v.Format1LateUnder > 0 {
 		b = append(wire.AppendID(b, wire.ID{Height: v.Format1LateUnder}), byte(format1Late))
 	}
+	if v.citedBy > 0 {
+		b = append(wire.AppendID(b, wire.ID{Height: v.citedBy}), byte(citedThrough))
+	}
 	return b
 }
 
@@ -212,8 +253,13 @@ func ParseWaived(data []byte, format2 bool) (waived, bool) {
 			v.LateUnder = max(v.LateUnder, id.Height+1)
 		case format1Late:
 			v.Format1LateUnder = id.Height
+		case citedThrough:
+			v.citedBy = id.Height
 		default:
-			v.IDs[id] = min(kind, GivenUp) // format 2 has a second kind of gap
+			if format2 || kind > filled { // that format has a second kind of gap
+				kind = min(kind, givenUp)
+			}
+			v.IDs[id] = kind
 		}
 	}
 	return v, r.Err() == nil
@@ -242,13 +288,22 @@ func (v *Waivers) Stored() waived { return v.with(v.Durable) }
 
 // WaiverJob is what one commit writes of the waivers.
 type WaiverJob struct {
-	count                     int
-	waived, borrowed, skipped []byte
-	removesSkipped            bool
+	count                            int
+	waived, borrowed, skipped, start []byte
+	removesSkipped                   bool
+}
+
+// CutData returns the data of a cut's file, or nil if there is no cut.
+func CutData(c *cut.Cut) []byte {
+	if c == nil {
+		return nil
+	}
+	return c.Append(nil)
 }
 
 // Plan returns the job for a commit that begins now, or nil.
 func (v *Waivers) Plan() *WaiverJob {
+	v.citing.syncing = len(v.citing.ids)
 	if len(v.Queued) == 0 && !v.Rewrite && !v.Listed {
 		return nil
 	}
@@ -257,19 +312,21 @@ func (v *Waivers) Plan() *WaiverJob {
 	next, borrows := v.with(pending), v.Rewrite || slices.ContainsFunc(pending, Waiver.borrows)
 	job := &WaiverJob{count: len(v.Queued), waived: next.Append(nil)}
 	if borrows {
-		job.borrowed = next.Borrowed.Append(nil)
-	}
-	if borrows && next.SkippedCut != nil {
-		job.skipped = next.SkippedCut.Append(nil)
+		job.borrowed, job.skipped, job.start = next.Borrowed.Append(nil), CutData(next.SkippedCut), CutData(next.StartCut)
 	}
 	job.removesSkipped = v.SkippedCut != nil && next.SkippedCut == nil
 	return job
 }
 
-// Run writes the borrowed cut before the heights, since it has no effect above the floor. The skipped cut limits it, and goes first.
+// Run writes the borrowed cut before the heights, since it has no effect above the floor. The other cuts limit it, and go first.
 func (j *WaiverJob) Run(d framed.Dir) error {
 	if j == nil {
 		return nil
+	}
+	if j.start != nil {
+		if err := smallfile.Write(d.FS, d.Join(StartName), j.start); err != nil {
+			return err
+		}
 	}
 	if j.skipped != nil {
 		if err := smallfile.Write(d.FS, d.Join(SkippedName), j.skipped); err != nil {
@@ -309,7 +366,8 @@ func (v *Waivers) Load(d framed.Dir, names []string, top uint64) (older bool, _ 
 	}
 	borrowed, borrowedErr := smallfile.ReadOptional(d, names, BorrowedName)
 	skipped, skippedErr := smallfile.ReadOptional(d, names, SkippedName)
-	if err := errors.Join(waivedErr, borrowedErr, skippedErr); err != nil {
+	start, startErr := smallfile.ReadOptional(d, names, StartName)
+	if err := errors.Join(waivedErr, borrowedErr, skippedErr, startErr); err != nil {
 		return false, err
 	}
 	var ok bool
@@ -326,6 +384,9 @@ func (v *Waivers) Load(d framed.Dir, names []string, top uint64) (older bool, _ 
 	}
 	if c, err := cut.Parse(skipped); err == nil && v.Floor > 0 {
 		v.SkippedCut = &c
+	}
+	if c, err := cut.Parse(start); err == nil && v.Start > 0 {
+		v.StartCut = &c
 	}
 	return !stored, nil
 }
