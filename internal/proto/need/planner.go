@@ -37,6 +37,8 @@ type Planner struct {
 	pursuits [kinds]pursuit
 	due      mono.Time
 	lingers  bool
+	// sleeps is true after a Reset. Until then no wake has needed the stored tries.
+	sleeps bool
 }
 
 // pursuit is what has become of one need in this wake.
@@ -54,7 +56,10 @@ func New(now mono.Time, config Config) *Planner {
 }
 
 // Reset begins or ends a wake.
-func (p *Planner) Reset(now mono.Time) { *p = *New(now, p.config) }
+func (p *Planner) Reset(now mono.Time) {
+	*p = *New(now, p.config)
+	p.sleeps = true
+}
 
 // Attends reports whether a member that has links still needs Review. One that has long had them has made all its tries.
 func (p *Planner) Attends(now mono.Time) bool {
@@ -145,7 +150,7 @@ func (p *Planner) count(r *rule, s *pursuit, final bool) {
 	if s.countsAt = 0; final {
 		try.Next = math.MaxInt64
 	}
-	if s.stored && try.Next == 0 { // a need that comes and goes, as it does during a join, costs one write
+	if s.stored && try.Next == 0 && !p.sleeps { // a need that comes and goes, as it does during a join, costs one write
 		return
 	}
 	s.stored = true
