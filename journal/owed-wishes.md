@@ -42,3 +42,16 @@ A sleeping phone and a wiped one both send nothing, and the new folder knows of 
 | Go by the caller's address | Argued. Two devices share one at home, and one device has many. |
 | Push once more, and end the subscription unless a visit follows | Argued. The lost folder is still pushed, and an app that only shows its pushes loses the rest. |
 | **A device ends only its own** | Built. The needless pushes go to an app that is gone, until the gateway says so or for 90 days. |
+| Spare a device that went to sleep with a goodbye | Argued. It would pass the cases, which kill the lost phone. But systems kill living apps, and an app sleeps before it is removed. |
+| End all, and bring back a device that shows itself | Argued. A phone that wakes only for pushes never shows itself. |
+| Spare the others only after `NewDevice` | Argued. A second device that joins by an invite never makes that call. |
+| **The app says which it means** | Built beside it: `UnsubscribeAll`. It is owed across restarts, refusals and a discard. It replaces the special case of the 17th device. |
+
+The tests show the conflict too. In `TestEachDeviceOfAKeyHasItsOwnPushes/it_begins_with_an_end` and in the first form of `TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits`,
+Bob sleeps, a new tablet sets an empty endpoint, and Ann writes. One demands a push and the other none, and only the tablet's clock differs.
+So an app of bd7c819 that relies on the empty endpoint after a reinstall must change that call.
+
+## An offline end at keepers of bd7c819
+
+One real run each, with a restart before the network came back: an empty endpoint and a `Leave` reached them. A `Discard` did not, and neither did that of a phone of bd7c819, whose docs say so.
+Those keepers want proof of the channel's secret, which a discard deletes. By the code, the same holds for a `Leave` that has given them up. Such an end is offered until they are upgraded.

@@ -47,7 +47,7 @@ A model that tested this second design found eleven more faults. Most were [word
 
 ## Recorded runs
 
-`pushes_run.py` now has shared keys, failing endpoints, purges, pauses and clock steps. All runs are real, with ntfy, 30 channels and 10-20% loss, and had all five.
+`pushes_run.py` now has shared keys, failing endpoints, purges, pauses and clock steps. All runs are real, with ntfy, 30 channels and 10-20% loss, and had all five switched on. But the switch for pauses did nothing then, so none of these paused.
 
 | Seeds | Further faults | Result |
 | --- | --- | --- |
