@@ -1,6 +1,9 @@
-# A keeper with no links leaves a message parked (open)
+# A keeper with no links left a message parked
 
-- **Found by** seed 820452 of `--keepers --owned`, the only failure in 500 fresh ones. It fails at 802e5e08. It passes at 027ec258 and 51ec6e97, probably because the run takes another course: nothing was done about it.
-- **How it shows** (simulated). After bans, revocations and two changes of the list, one keeper is ready, has no neighbour and one message parked, and stays behind. Its siblings have logged that message, which the judge does not count as kept.
-- **Cause.** Not traced. A guess is that the message waits for its author's record, which a keeper asks for only on a link.
-- **Test.** `TestASeedInWhichAKeeperNeverLogsAnUnkeptMessage`, which is marked as expected to fail, but no longer shows the bug.
+- **Found by** seed 820452 of `--keepers --owned` at 802e5e08, the only failure in 500 fresh ones. Later commits passed it by timing alone.
+- **How it showed** (simulated). After a revocation and a change of the list, a new keeper had no neighbour and one message parked, and stayed behind its siblings.
+- **Cause.** Keepers copy only the records that stand. A message whose pass a revocation has made void waits for that pass, which takes a link. A keeper dials its sibling after three wants in vain, but with the message parked it had nothing to want.
+- **Fix.** In an owned channel it goes on wanting a head that is parked, and so comes to dial.
+- **A wrong guess.** A ban alone did not show it, since the banned member's join still stands.
+- **Test.** `TestAKeeperWithNoLinksCopiesAMessageWhosePassIsVoid` fails without the fix. We did not trace the seed itself to this cause.
+- **Cost.** Such a head is sent up to three more times.

@@ -1,13 +1,10 @@
 package sim
 
-import (
-	"testing"
-
-	"kestrel.example/skein/internal/unmet"
-)
+import "testing"
 
 func TestASeedInWhichAKeeperNeverLogsAnUnkeptMessage(t *testing.T) {
 	t.Parallel()
-	_, err := Drawing{Size: 1, Owned: true, Keepers: true, MockCiphers: true}.Try(budgeted(t), 820452)
-	unmet.Bound(t, err == nil, "a keeper with no links leaves parked what its siblings have logged: %.200v", err)
+	if _, err := (Drawing{Size: 1, Owned: true, Keepers: true, MockCiphers: true}).Try(budgeted(t), 820452); err != nil {
+		t.Errorf("%.200v", err)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func TestExpiredMessagesFillNoQuota(t *testing.T) {
@@ -29,6 +30,8 @@ func TestExpiredMessagesFillNoQuota(t *testing.T) {
 			if status := w.keepers[0].keeper.Status(w.now); status.Full > 0 || status.Bytes < limit {
 				t.Errorf("%+v", status)
 			}
+			bytes := w.keepers[0].keeper.Status(w.now).Bytes
+			unmet.Bound(t, bytes <= limit, "the records of expired IDs take a keeper to %d bytes, under a limit of %d", bytes, limit)
 		})
 	}
 }

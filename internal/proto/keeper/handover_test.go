@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/seat"
 )
@@ -72,4 +73,51 @@ func TestAFormerKeeperLetsGoOfWhatTheOthersHaveTrimmed(t *testing.T) {
 	w.change(func(l *fleet.List) { l.Policy.RetainAge = time.Hour })
 	former.start()
 	w.within(time.Minute, "the handing on", func() bool { return len(former.Channels()) == 0 })
+}
+
+// The hole lies under the former keeper's head, and above more expired history than one bequest names.
+func TestAFormerKeeperHandsOnTheLastCopyOfAHole(t *testing.T) {
+	for _, expired := range []int{1, 100} {
+		t.Run(fmt.Sprint(expired), func(t *testing.T) {
+			w := newWorld(t)
+			former, fourth := w.keepers[2], w.newKeeper()
+			fourth.start()
+			cat := w.attached(1)
+			for range expired {
+				cat.send("older news")
+			}
+			old := cat.keep("old news")
+			w.run(time.Minute)
+			ann := w.newNode()
+			photo, album := cat.Bundle(old), [][]byte{}
+			for range 100 {
+				photo = wire.NewSolo(cat.ID(), ann.key, wire.Nonce{1}, []wire.ID{photo.ID}, make([]byte, 20_000))
+				album = append(album, photo.Raw)
+			}
+			caption := wire.NewSolo(cat.ID(), ann.key, wire.Nonce{1}, []wire.ID{photo.ID}, []byte("caption"))
+			former.cutOff = true
+			former.Channel(cat.ID()).TakeFromSibling(wire.Key{}, append(album, caption.Raw))
+			w.run(10 * time.Second)
+			former.Node, former.cutOff = nil, false
+			w.change(func(l *fleet.List) { must(0, l.Replace(former.listed().Key, fourth.listed())) })
+			w.within(time.Minute, "the refill", fourth.ready)
+			w.change(func(l *fleet.List) { l.Policy.RetainAge = 10 * time.Second })
+			w.within(time.Minute, "the expiry", func() bool { return w.holders(1, old) == 0 })
+			w.change(func(l *fleet.List) { l.Policy.RetainAge = time.Hour })
+			for _, k := range w.keepers[:2] {
+				k.Channel(cat.ID()).TakeFromSibling(wire.Key{}, [][]byte{caption.Raw})
+			}
+			cat.TakeFromSibling(wire.Key{}, [][]byte{caption.Raw})
+			cat.giveUp(photo.ID)
+			cat.Sync(w.now)
+			w.within(2*time.Minute, "the passing", func() bool { return w.holders(1, caption.ID) == 3 })
+			cat.phone.Node = nil
+			w.run(10 * time.Minute)
+			former.start()
+			w.within(2*time.Minute, "the handing on", func() bool { return len(former.Channels()) == 0 })
+			if w.run(time.Minute); w.holders(1, photo.ID) == 0 {
+				t.Error("it has deleted the last copy")
+			}
+		})
+	}
 }

@@ -65,7 +65,13 @@ func (h *host) AskRecords(id wire.ChannelID, from fleet.Keeper, done func(whole 
 }
 
 func (h *host) Want(id wire.ChannelID, heads []wire.ID) seat.Want {
-	top, lacking := h.channels[id].Lacking(heads)
+	c := h.channels[id]
+	top, lacking := c.Lacking(heads)
+	// What is parked and waits for no bundle may wait for a void pass, which only a link brings. Wants in vain lead to one.
+	if len(lacking) == 0 && c.owned && !c.Mending() {
+		logged := c.Hosted().LogHeads()
+		lacking = slices.DeleteFunc(slices.Clone(heads), func(head wire.ID) bool { return c.Had(head) || slices.Contains(logged, head) })
+	}
 	return seat.Want{Channel: id, Above: top, IDs: lacking[:min(len(lacking), mostWanted)]}
 }
 

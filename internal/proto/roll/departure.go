@@ -313,15 +313,16 @@ func (k *Keeper) receiveAccepted(now mono.Time, from *mesh.Peer, f frame.Accepte
 	} else if len(ids) > 0 {
 		h.next = ids[len(ids)-1].Next()
 	}
-	h.under, h.declines, h.asked = max(h.under, f.From), h.declines || !f.All, frame.Bequest{}
+	// Among keepers, the fleet's retention has decided what the heir does not want. It may still want the rest.
+	mayDecline := !k.member.Keeps() || !k.keeps(from)
+	h.under, h.declines, h.asked = max(h.under, f.From), h.declines || mayDecline && !f.All, frame.Bequest{}
 	n.due, n.tries, k.due = now, 0, now
 	if rest, ok := k.nextPart(h); !ok || len(rest) > 0 || h.edition != k.edition {
 		return
 	}
 	_, own := k.member.Limits()
-	k.entrusted, h.declines = k.edition, h.declines || f.Limits.Tighter(own) || k.hidesLog(from)
-	// Among keepers, the fleet's retention has decided what the heir does not want.
-	if id := idOf(from); !h.declines || k.member.Keeps() && k.keeps(from) {
+	k.entrusted, h.declines = k.edition, h.declines || mayDecline && f.Limits.Tighter(own) || k.hidesLog(from)
+	if id := idOf(from); !h.declines {
 		k.inherited = k.edition
 	} else if h.done = true; k.find(id) != nil && !slices.Contains(k.served, id) {
 		k.served = append(slices.DeleteFunc(k.served, func(old link.MemberID) bool { return k.find(old) == nil }), id)
