@@ -16,3 +16,4 @@
 - **Tests.** `TestAnOnlyNeighboursFreezesAreNoQueue` and `TestAnswersGetTheirShareOfAPathThatAStreamFills` fail without the fixes. Only the case covers the first.
 - **Still open.** The case allows 3 s, and 4 of those 21 runs were over that. In a like run, refusals had made the receiver drop a bundle's pieces, and fetch it again as history.
 - **Cost.** None was measured.
+- **Not taken.** With [this patch](../short-freezes.patch), 50 of 50 real runs pass. But it fails brief seed 56000248, which is not traced.
