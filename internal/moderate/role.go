@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	errDrop = fmt.Errorf("%w: a post to drop would stand, since another key wrote it, its author may write, or an earlier mute or ban has kept it; redact it instead", policy.ErrForbidden)
+	errDrop = fmt.Errorf("%w: a post to drop would stand, since its author may write or an earlier mute or ban has kept it; redact it instead", policy.ErrForbidden)
 	errKeep = fmt.Errorf("%w: the role is set, but a post to keep stays void, by the owner's word or with the author's admission", policy.ErrForbidden)
 )
 
@@ -136,10 +136,9 @@ func (c *RoleChange) dropStands(g policy.Signer, s *survey, voids bool) bool {
 		return false
 	}
 	keep, seen := setOf(c.Keep), setOf(s.posts(func(policy.Header) bool { return true }))
-	shown := setOf(s.posts(func(h policy.Header) bool { return g.State().Stands(h) && !g.State().Redacted(h) }))
-	others := setOf(s.posts(func(h policy.Header) bool { return !c.wrote(h) }))
+	shown := setOf(s.posts(func(h policy.Header) bool { return c.wrote(h) && g.State().Stands(h) && !g.State().Redacted(h) }))
 	return slices.ContainsFunc(c.Drop, func(post wire.PostID) bool {
-		return !keep[post] && (shown[post] || !seen[post]) && (!voids || others[post] || g.MustKeep(c.Key, record.ID(post)))
+		return !keep[post] && (shown[post] || !seen[post]) && (!voids || g.MustKeep(c.Key, record.ID(post)))
 	})
 }
 

@@ -116,13 +116,3 @@ func TestARedactionFindsOutWhoWroteAPostThatItLacks(t *testing.T) {
 		}
 	}
 }
-
-func TestADropOfAnotherKeysPostIsRefused(t *testing.T) {
-	w, ann, bob, sam := club()
-	post := w.write(bob)
-	w.sync(w.members...)
-	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Drop: []wire.PostID{post.Post}}, policy.ErrForbidden)
-	if !ann.Admits(sam.key) {
-		t.Error("the refused call has banned the key")
-	}
-}
