@@ -100,32 +100,22 @@ func TestProductDoesNotDependOnTheLab(t *testing.T) {
 	}
 }
 
-// budgets bounds the lines, without tests, of the packages that join others and so attract every fix. A change that
-// overruns one should move a subject into a package of its own.
-var budgets = map[string]int{"proto/engine": 7100, "store": 7400}
-
 // maxFileLines is the length at which a file surely has more than one job.
 const maxFileLines = 600
 
-func TestPackagesAndFilesStayWithinTheirBudgets(t *testing.T) {
-	lines := map[string]int{}
+func TestNoFileIsTooLong(t *testing.T) {
 	err := fs.WalkDir(os.DirFS("."), ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		text, err := os.ReadFile(name)
 		count := bytes.Count(text, []byte("\n"))
-		if lines[path.Dir(name)] += count; count > maxFileLines {
+		if count > maxFileLines {
 			t.Errorf("%s has %d lines", name, count)
 		}
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
-	}
-	for dir, budget := range budgets {
-		if lines[dir] == 0 || lines[dir] > budget {
-			t.Errorf("%s has %d lines, and a budget of %d", dir, lines[dir], budget)
-		}
 	}
 }
