@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/commits"
 	"kestrel.example/skein/internal/proto/owned"
@@ -77,6 +78,8 @@ type Config struct {
 	Store   *store.Store
 	Guard   *owned.Guard
 	Roll    *roll.Keeper
+	// MemberID returns the ID that a folder has in the channel.
+	MemberID func(wire.Key, link.Device, link.Folder) link.MemberID
 }
 
 // Channel is one that a keeper has.

@@ -105,6 +105,9 @@ func (p *Planner) Review(now mono.Time, list List, trip time.Duration, lags bool
 	return links
 }
 
+// Resting reports whether a need for that subject is in its back-off, so that Review would not link for it now.
+func (p *Planner) Resting(kind Kind, subject uint64) bool { return p.rests(&rules[kind], subject) }
+
 // Pursues is Review and Lingers for a planner that has only one need.
 func (p *Planner) Pursues(now mono.Time, kind Kind, subject uint64, trip time.Duration) bool {
 	var list List

@@ -306,11 +306,13 @@ func (n *node) TakeBranch(from wire.Key, raws [][]byte, _ []wire.ID, done func(m
 	n.Take(from, raws, done)
 }
 
-func (n *node) Thin() folder.Thin                         { return n.thin }
-func (n *node) SetThin(thin folder.Thin)                  { n.thin = thin }
-func (n *node) OnDisk(id wire.ID) bool                    { return n.Has(id) }
-func (n *node) Passed() []wire.ID                         { return nil }
-func (n *node) Offered(wire.ID)                           {}
+func (n *node) Thin() folder.Thin               { return n.thin }
+func (n *node) SetThin(thin folder.Thin)        { n.thin = thin }
+func (n *node) OnDisk(id wire.ID) bool          { return n.Has(id) }
+func (n *node) Passed() []wire.ID               { return nil }
+func (n *node) Offered(wire.ID)                 {}
+func (n *node) Register(wire.Key, Registration) {}
+
 func (n *node) WithFleet([]link.MemberID) []link.MemberID { return nil }
 
 func (n *node) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(mono.Time, bool)) {
