@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -43,16 +44,20 @@ type Gateway struct {
 	// proxy is the one that HTTPS_PROXY names, or nil. Each post that gets no answer changes whether it is used.
 	proxy   *url.URL
 	proxied atomic.Bool
-	kind    kind
+	// params holds the names of the query parameters that are passed on from an endpoint.
+	params []string
 }
 
 // NewGateway returns the gateway whose endpoints lie under a URL. Token, unless empty, is sent as a bearer token.
-func NewGateway(address, token string) (*Gateway, error) {
+//
+// A post carries only the query parameters "up", "unifiedpush", "auth" and "token" of its endpoint, and those that params names.
+// Members choose their endpoints, so name only parameters by which the gateway identifies a device.
+func NewGateway(address, token string, params ...string) (*Gateway, error) {
 	base, err := url.Parse(strings.TrimSuffix(address, "/") + "/")
 	if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || base.User != nil || base.RawQuery+base.Fragment != "" {
 		return nil, errors.New("the push gateway is no URL like https://push.example.org/, with no password or query") // it may hold a secret
 	}
-	g := &Gateway{base: base, token: strings.TrimSpace(token)}
+	g := &Gateway{base: base, token: strings.TrimSpace(token), params: slices.Concat(defaultParams, params)}
 	if base.Scheme == "https" { // a proxy could read the token otherwise
 		g.proxy, _ = http.ProxyFromEnvironment(&http.Request{URL: base}) // without one it posts directly
 	}
@@ -89,6 +94,8 @@ func (g *Gateway) Post(p push.Push) push.Result {
 	if !g.Accepts(p.Target) {
 		return push.Result{Outcome: push.Refused, Cause: "an endpoint is not at this keeper's gateway"}
 	}
+	endpoint, shortened := withOnlyParams(p.Endpoint, g.params)
+	p.Endpoint = endpoint
 	a, err := g.post(p)
 	if a.status == http.StatusRequestEntityTooLarge { // one that passes pushes on may have less room than Web Push asks for
 		p.Text = p.ShortText()
@@ -97,14 +104,18 @@ func (g *Gateway) Post(p push.Push) push.Result {
 	if err != nil {
 		return push.Result{Outcome: push.Unanswered, Cause: cmp.Or(errors.Unwrap(err), err).Error()} // the outer error quotes the endpoint
 	}
-	return a.result()
+	result := a.result()
+	if shortened && (result.Outcome == push.Gone || result.Outcome == push.Refused) {
+		// The gateway has not seen the whole endpoint, so its answer must not end the subscription.
+		return push.Result{Outcome: push.Refused, Wait: result.Wait, Cause: fmt.Sprintf("the gateway answers %d to an endpoint whose query was shortened; --push-param lists the parameters to keep", a.status)}
+	}
+	return result
 }
 
 // answer is the gateway's to one request.
 type answer struct {
 	status int
 	header http.Header
-	body   []byte
 }
 
 func (a answer) result() push.Result {
@@ -150,12 +161,10 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 		"Content-Encoding": {"aes128gcm"}, "Content-Type": {"application/octet-stream"},
 		"Ttl": {timeToLive}, "Urgency": {"high"}, "Topic": {base64.RawURLEncoding.EncodeToString(topic.Sum(nil)[:12])},
 	}
-	guessed, proxied := g.disarm(request.URL), g.proxied.Load()
+	proxied := g.proxied.Load()
 	a, err := g.do(request)
 	if err != nil {
 		g.proxied.Store(!proxied)
-	} else if guessed && a.status/100 == 2 { // an ntfy that works would have answered
-		g.kind.set(isOther)
 	}
 	return a, err
 }
@@ -169,8 +178,8 @@ func (g *Gateway) do(request *http.Request) (answer, error) {
 		return answer{}, err
 	}
 	defer response.Body.Close()
-	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16)) // the status stands without it
-	return answer{response.StatusCode, response.Header, body}, nil
+	_, _ = io.CopyN(io.Discard, response.Body, 1<<16) // reading the body lets the connection be used again
+	return answer{response.StatusCode, response.Header}, nil
 }
 
 // Close closes the idle connections.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""SKEIN FIFTH_RELEASE. Keepers of bd7c819 accept an endpoint that ends in ?t=abc, at a gateway that is not ntfy. They are then upgraded.
+"""SKEIN FIFTH_RELEASE. Keepers of bd7c819 accept an endpoint that ends in ?t=abc, at a gateway that is not ntfy. They are then upgraded, with the `--push-param` that the changelog asks for.
 Right (P1): it is still pushed to. With `control` it ends in ?token=abc."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -31,6 +31,7 @@ def case(net):
         until(lambda: gateway.taken(topic, began), 20)
         return len(gateway.taken(topic, began))
     gateway.subscribe(bob, topic := "a?token=abc" if CONTROL else "a?t=abc"), sleep(2), bob.ok("POST", "/v1/node/sleep")
+    fleet.flags += () if CONTROL else ("--push-param", "t")
     for k in fleet.keepers:
         k.kill(), fleet.start(k), sleep(3)
     return (n := pushes(topic)) > 0, f"the endpoint got {n} pushes"
