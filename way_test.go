@@ -104,7 +104,7 @@ func (w *walledChannel) found(t *testing.T, inv skein.Invite) *walledChannel {
 	w.hosts, w.roots = map[string]*tunnelHost{}, x509.NewCertPool()
 	for range 2 {
 		ctx, cancel := context.WithCancel(t.Context())
-		host := &tunnelHost{Server: tunnel.NewServer(tunnel.Limits{})}
+		host := &tunnelHost{Server: tunnel.NewServer(tunnel.Limits{AllowPrivate: func(to netip.AddrPort) bool { return to.Addr().IsLoopback() }})}
 		front := httptest.NewUnstartedServer(host.Server)
 		host.Listener, front.Listener = front.Listener, host
 		front.Config.BaseContext, front.Config.ErrorLog = func(net.Listener) context.Context { return ctx }, log.New(io.Discard, "", 0)

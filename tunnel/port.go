@@ -30,10 +30,8 @@ const (
 
 // port is one member's tunnel: its stream, and the UDP socket that stands for it.
 type port struct {
-	server *Server
-	member netip.Addr
-	// hidden is true if that may be a balancer's address, and the member anywhere.
-	hidden        bool
+	server        *Server
+	member        netip.Addr
 	stream        *websock.Conn
 	conn          *net.UDPConn
 	rate, lookups *rate.Limiter
@@ -78,13 +76,16 @@ func (p *port) run(ctx context.Context) {
 	})
 }
 
-// inBounds keeps a member from the internet out of the server's private network, and everybody off its links.
+// inBounds reports whether the member may send to an address. A private or loopback one must be allowed by the operator, and
+// even then is closed to a member that is known to be further away. Link-local and multicast addresses are closed to all.
 func (p *port) inBounds(to netip.AddrPort) bool {
-	ip, least := to.Addr(), hosts.ScopeOf(p.member)
-	if p.hidden {
-		least = hosts.Global
+	to = wire.Unmap(to)
+	ip, allow := to.Addr(), p.server.limits.AllowPrivate
+	if !hosts.Dialable(to) || !ip.IsGlobalUnicast() && !ip.IsLoopback() {
+		return false
 	}
-	return hosts.Dialable(to) && (ip.IsGlobalUnicast() || ip.IsLoopback()) && hosts.ScopeOf(ip) >= least
+	scope := hosts.ScopeOf(ip)
+	return scope == hosts.Global || scope >= hosts.ScopeOf(p.member) && allow != nil && allow(to)
 }
 
 func (p *port) now() mono.Time { return mono.Time(time.Since(p.opened)) }

@@ -5,13 +5,10 @@ package tunnel
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net"
 	"net/http"
 	"net/netip"
-	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,20 +17,23 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel.example/skein/internal/format/hosts"
-	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/net/websock"
 )
 
 // Path is where members look for a [Server].
 const Path = websock.Path
 
-// Limits are a server's quotas. A field that is zero has its default.
+// Limits are a server's quotas, and the private addresses that it may send to. A field that is zero has its default.
 type Limits struct {
 	// Members is the most tunnels at once, by default 4,096. PerAddress is the most from one IPv4 address or
 	// IPv6 /64, by default 256. A member that is refused tries another server.
 	Members, PerAddress uint
 	// Mbit is the Mbit/s of all tunnels, both ways together, by default 400. MemberMbit is that of each, by default 16.
 	Mbit, MemberMbit uint
+	// AllowPrivate reports whether tunnels may reach a private or loopback address. By default they reach none, because behind
+	// a TCP balancer a client from the internet looks like one from the server's own network. It is called for each such packet,
+	// on many goroutines.
+	AllowPrivate func(netip.AddrPort) bool
 }
 
 // Stats describes a server. All but Members count from its start.
@@ -58,13 +58,11 @@ type Server struct {
 	mu        sync.Mutex // guards all below
 	stats     Stats
 	byNetwork map[netip.Prefix]uint
-	// balancers holds the latest private addresses that have brought a request for a public host.
-	balancers []netip.Addr
 }
 
 // NewServer returns a server with no tunnels.
 func NewServer(l Limits) *Server {
-	l = Limits{cmp.Or(l.Members, 4096), cmp.Or(l.PerAddress, 256), cmp.Or(l.Mbit, 400), cmp.Or(l.MemberMbit, 16)}
+	l = Limits{cmp.Or(l.Members, 4096), cmp.Or(l.PerAddress, 256), cmp.Or(l.Mbit, 400), cmp.Or(l.MemberMbit, 16), l.AllowPrivate}
 	return &Server{limits: l, rate: newLimiter(l.Mbit), byNetwork: map[netip.Prefix]uint{}}
 }
 
@@ -83,7 +81,7 @@ func (s *Server) Stats() Stats {
 // ServeHTTP runs one member's tunnel.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	member := clientOf(r)
-	hidden := hosts.ScopeOf(member) < hosts.Global && !forwardedFor(r).IsValid() && s.isBalancer(member, !dialledPrivately(r, member))
+	hidden := hosts.ScopeOf(member) < hosts.Global && !forwardedFor(r).IsValid() // it may be a balancer
 	leave, err := s.admit(member, hidden)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusTooManyRequests)
@@ -99,9 +97,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = socket.Close(websocket.StatusTryAgainLater, "the server has no port left") // the member may have gone
 		return
 	}
-	p := newPort(s, member, websock.New(socket), conn)
-	p.hidden = hidden
-	p.run(r.Context())
+	newPort(s, member, websock.New(socket), conn).run(r.Context())
 }
 
 func peerOf(r *http.Request) netip.Addr {
@@ -125,42 +121,7 @@ func forwardedFor(r *http.Request) netip.Addr {
 	return cmp.Or(addr, withPort.Addr()).Unmap()
 }
 
-// dialledPrivately reports whether a request from a private address was also made to one. Otherwise it may have come from
-// the internet, through a balancer.
-func dialledPrivately(r *http.Request, peer netip.Addr) bool {
-	ctx, cancel := context.WithTimeout(r.Context(), lookupTimeout/2)
-	defer cancel()
-	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", (&url.URL{Host: r.Host}).Hostname()) // a failure gives none
-	return namesPrivateHost(ips, peer, udp.OwnAddrs)
-}
-
-// maxBalancers bounds those that a server remembers.
-const maxBalancers = 1024
-
-// isBalancer reports whether this request or an earlier one has shown a peer to be one. A client may name any host.
-func (s *Server) isBalancer(peer netip.Addr, shown bool) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	known := slices.Contains(s.balancers, peer)
-	if shown && !known {
-		s.balancers = append(s.balancers[max(0, len(s.balancers)+1-maxBalancers):], peer)
-	}
-	return shown || known
-}
-
-// namesPrivateHost judges a host's addresses. A name that has none, or only loopback by a hosts file, stands for the machine's own.
-func namesPrivateHost(ips []netip.Addr, peer netip.Addr, own func() []netip.Addr) bool {
-	if !peer.IsLoopback() && !slices.ContainsFunc(ips, netip.Addr.IsGlobalUnicast) {
-		ips = slices.DeleteFunc(own(), func(ip netip.Addr) bool { return ip.Is4() != peer.Is4() })
-	}
-	widest := hosts.Nowhere
-	for _, ip := range ips {
-		widest = max(widest, hosts.ScopeOf(ip.Unmap()))
-	}
-	return widest >= max(hosts.ScopeOf(peer), hosts.Loopback) && widest < hosts.Global
-}
-
-// admit leaves the quota of an address to the balancer that hides it.
+// admit counts a new tunnel. A hidden member has no quota for its address, since all clients of a balancer share that address.
 func (s *Server) admit(member netip.Addr, hidden bool) (leave func(), err error) {
 	network, _ := member.Prefix(min(member.BitLen(), 64)) // the length fits
 	s.mu.Lock()

@@ -7,14 +7,12 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/coder/websocket"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/consent"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // serving returns a server as behind a reverse proxy, and a way to open a tunnel from any address.
@@ -29,6 +27,12 @@ func serving(t *testing.T, limits Limits) (*Server, func(from string) (*websocke
 		}
 		return socket, response.StatusCode
 	}
+}
+
+func allowAll(netip.AddrPort) bool { return true }
+
+func portOf(member string, limits Limits) *port {
+	return &port{server: NewServer(limits), member: netip.MustParseAddr(member)}
 }
 
 func listening(t *testing.T) (*net.UDPConn, netip.AddrPort) {
@@ -78,14 +82,14 @@ func TestBounds(t *testing.T) {
 		{"10.0.0.1", "127.0.0.1:9", false}, {"127.0.0.1", "169.254.1.1:9", false}, {"127.0.0.1", "224.0.0.1:9", false},
 		{"127.0.0.1", "255.255.255.255:9", false}, {"127.0.0.1", "0.0.0.0:9", false},
 	} {
-		if got := (&port{member: netip.MustParseAddr(c.member)}).inBounds(netip.MustParseAddrPort(c.to)); got != c.want {
+		if got := portOf(c.member, Limits{AllowPrivate: allowAll}).inBounds(netip.MustParseAddrPort(c.to)); got != c.want {
 			t.Errorf("from %s to %s: %t", c.member, c.to, got)
 		}
 	}
 }
 
 func TestItIsNoOpenRelay(t *testing.T) {
-	server, open := serving(t, Limits{})
+	server, open := serving(t, Limits{AllowPrivate: allowAll})
 	other, addr := listening(t)
 	outsider, _ := open("192.0.2.1")
 	send(t, outsider, addr, "from the internet")
@@ -100,7 +104,7 @@ func TestItIsNoOpenRelay(t *testing.T) {
 }
 
 func TestAMemberOverItsRateLosesPackets(t *testing.T) {
-	server, open := serving(t, Limits{MemberMbit: 1})
+	server, open := serving(t, Limits{MemberMbit: 1, AllowPrivate: allowAll})
 	node, addr := listening(t)
 	socket, _ := open("127.0.0.1")
 	socket.SetReadLimit(-1)
@@ -121,42 +125,45 @@ func TestAMemberOverItsRateLosesPackets(t *testing.T) {
 	}
 }
 
+// The test's client stands for one behind a TCP balancer, which can choose every header.
 func TestAMemberBehindABalancerReachesNoPrivateAddress(t *testing.T) {
 	server := NewServer(Limits{PerAddress: 1})
 	front := httptest.NewServer(server)
 	t.Cleanup(front.Close)
-	service, addr := listening(t)
-	sendBy := func(host string) {
-		socket, _, err := websocket.Dial(t.Context(), front.URL, &websocket.DialOptions{Host: host})
+	_, addr := listening(t)
+	for i, options := range []websocket.DialOptions{
+		{Host: "127.0.0.1"}, {Host: "198.51.100.1"}, {Host: "198.51.100.1"}, {Host: "127.0.0.1"},
+		{Host: "127.0.0.1", HTTPHeader: http.Header{"X-Forwarded-For": {"127.0.0.2"}}},
+	} {
+		socket, _, err := websocket.Dial(t.Context(), front.URL, &options)
 		Check(err)
 		t.Cleanup(func() { _ = socket.CloseNow() })
 		send(t, socket, addr, "from the internet")
+		Eventually(t, "the packet to be judged", func() bool { return server.Stats().Barred > uint64(i) || server.Stats().BytesIn > 0 })
+		if server.Stats().BytesIn > 0 {
+			t.Fatalf("a client that names the host %s, with the headers %v, has reached a loopback address", options.Host, options.HTTPHeader)
+		}
 	}
-	sendBy("127.0.0.1")
-	Check(service.SetReadDeadline(time.Now().Add(5 * time.Second)))
-	size, _ := service.Read(make([]byte, 100))
-	unmet.Bound(t, size == 0, "a changed client behind a balancer that names a private host should reach nothing, and sends %d bytes", size)
-	sendBy("198.51.100.1")
-	sendBy("198.51.100.1")
-	Eventually(t, "two barred packets", func() bool { return server.Stats().Barred >= 2 })
-	sendBy("127.0.0.1")
-	Eventually(t, "the balancer to be known for one", func() bool { return server.Stats().Barred >= 3 })
+}
+
+// Nothing is sent here.
+func TestOnlyAllowedPrivateAddressesAreInBounds(t *testing.T) {
+	allowed := netip.MustParseAddrPort("10.0.0.2:9")
+	for _, to := range []string{"10.0.0.2:9", "10.0.0.2:10", "10.0.0.3:9", "127.0.0.1:9", "100.64.0.1:9", "[::ffff:100.64.0.1]:9", "[fd00::1]:9", "[::1]:9"} {
+		addr := netip.MustParseAddrPort(to)
+		if portOf("127.0.0.1", Limits{}).inBounds(addr) {
+			t.Errorf("%s is in bounds by default", to)
+		}
+		if got := portOf("127.0.0.1", Limits{AllowPrivate: func(a netip.AddrPort) bool { return a == allowed }}).inBounds(addr); got != (addr == allowed) {
+			t.Errorf("where %v is allowed, %s is in bounds: %t", allowed, to, got)
+		}
+	}
 }
 
 func TestANameForLoopbackStandsForTheMachine(t *testing.T) {
 	own := []netip.Addr{netip.MustParseAddr("198.51.100.1")}
-	p := &port{member: netip.MustParseAddr("192.0.2.1")}
+	p := portOf("192.0.2.1", Limits{})
 	if got := p.reachable([]netip.Addr{netip.MustParseAddr("127.0.1.1")}, 7400, func() []netip.Addr { return own }); len(got) != 1 || got[0] != "198.51.100.1:7400" {
 		t.Errorf("the member is told %v", got)
-	}
-}
-
-func TestANameThatShowsNothingIsAsPrivateAsTheMachine(t *testing.T) {
-	for own, want := range map[string]bool{"10.0.0.1": true, "198.51.100.1": false} {
-		for _, ips := range [][]netip.Addr{nil, {netip.MustParseAddr("127.0.1.1")}} {
-			if namesPrivateHost(ips, netip.MustParseAddr("10.0.0.2"), func() []netip.Addr { return []netip.Addr{netip.MustParseAddr(own)} }) != want {
-				t.Errorf("on a machine at %s, a name for %v counts as private: %t", own, ips, !want)
-			}
-		}
 	}
 }

@@ -13,7 +13,7 @@ def case(net):
     cert, key = host.dir + ".pem", host.dir + ".key"
     os.environ.update(SSL_CERT_FILE=cert, NO_PROXY="*")
     sh("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=i", "-keyout", key, "-out", cert, "-addext", "subjectAltName=IP:" + host.ip)
-    command = [net.binary, "introducer", "--listen", host.ip + ":7400", "--tunnel", ":443", "--tunnel-cert", cert, "--tunnel-key", key]
+    command = [net.binary, "introducer", "--listen", host.ip + ":7400", "--tunnel", ":443", "--tunnel-cert", cert, "--tunnel-key", key, "--tunnel-allow", "10.20.0.0/24"]
     net.inside(host.ns, lambda: subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     ann, bob, pushes = Node(net).start().create(introducers=[host.ip + ":7400"]), Node(net), []
     fleet.attach(ann), kept(ann, ann.send("welcome"))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A firm runs an introducer with tunnels on its private network, as meet.test. Bob's segment passes no UDP. As on Debian, the server's own
+"""A firm runs an introducer with tunnels on its private network, as meet.test, and allows that network. Bob's segment passes no UDP. As on Debian, the server's own
 hosts file gives 127.0.1.1 for its name (with `unknown`: it does not know the name). The members resolve it rightly. There is no balancer.
 Right (docs/tunnels.md, E1): Bob gets Ann's message through the tunnel, as at bd7c819. With `control` the server resolves its name as the members do. Needs openssl."""
 import os, sys
@@ -18,7 +18,7 @@ def case(net):
         g.write("hosts: files\n")
     sh("mount", "--bind", switch, "/etc/nsswitch.conf")
     proc = net.inside(server.ns, lambda: subprocess.Popen(["unshare", "--mount", "sh", "-ec", f'mount --bind {own} /etc/hosts; exec "$@"', "-",
-        net.binary, "introducer", "--tunnel", ":443", "--tunnel-cert", cert, "--tunnel-key", key], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+        net.binary, "introducer", "--tunnel", ":443", "--tunnel-cert", cert, "--tunnel-key", key, "--tunnel-allow", "10.20.0.0/24"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
     assert proc.stdout.readline(), "the introducer did not start"
     net.rule("segment", f"ip saddr {bob.ip} ip protocol udp", f"ip daddr {bob.ip} ip protocol udp")
     id = ann.start().create(introducers=["meet.test:7400"]).send("agenda")

@@ -44,7 +44,7 @@ func (c *fleetLocalCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	gateway, err := pushGateway(c.PushGateway, "")
+	gateway, err := pushGateway(c.PushGateway, "", nil)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (c *introducerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	introducer := skein.NewIntroducer(conn.(*net.UDPConn))
-	tunnels, stopTunnels, err := c.serveTunnel("")
+	tunnels, stopTunnels, err := c.serveTunnel(nil, "")
 	if err != nil {
 		return errors.Join(err, conn.Close())
 	}

@@ -66,7 +66,7 @@ func main() {
 
 // serviceFlags are those of the commands that run unattended.
 type serviceFlags struct {
-	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics, and /healthz, on this address, with no token. /metrics?by=channel labels them by channel."`
+	Metrics   string     `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics, and /healthz, on this address, with no token."`
 	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"Log at this level and above: debug (which adds links, carriers, catch-ups and long waits), info (the default), warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Write the log, to standard error, as text or json."`
 }

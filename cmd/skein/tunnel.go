@@ -7,11 +7,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/httpapi"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/store/disk"
@@ -37,11 +41,13 @@ type tunnelFlags struct {
 	TunnelPerAddress uint   `placeholder:"N" help:"The most tunnels from one address (default: 256)."`
 	TunnelMbit       uint   `placeholder:"N" help:"The Mbit/s of all tunnels, both ways together (default: 400)."`
 	TunnelMemberMbit uint   `placeholder:"N" help:"The Mbit/s of each (default: 16)."`
+
+	TunnelAllow []netip.Prefix `placeholder:"CIDR" help:"Let tunnels reach these private networks, such as 10.1.0.0/16. By default they reach no private address but those of a keeper's fleet."`
 }
 
-// serveTunnel serves tunnels, if the flags ask for it, and otherwise returns a nil server. keeperDir is empty for an introducer.
-func (f tunnelFlags) serveTunnel(keeperDir string) (server *tunnel.Server, stop func(), err error) {
-	if f == (tunnelFlags{}) {
+// serveTunnel serves tunnels, if the flags ask for it, and otherwise returns a nil server. For an introducer, keeper is nil and keeperDir is empty.
+func (f tunnelFlags) serveTunnel(keeper *skein.Keeper, keeperDir string) (server *tunnel.Server, stop func(), err error) {
+	if reflect.ValueOf(f).IsZero() {
 		return nil, func() {}, nil
 	}
 	if f.Tunnel == "" {
@@ -51,7 +57,10 @@ func (f tunnelFlags) serveTunnel(keeperDir string) (server *tunnel.Server, stop 
 	if err != nil {
 		return nil, nil, fmt.Errorf("--tunnel: %w", err)
 	}
-	server = tunnel.NewServer(tunnel.Limits{Members: f.TunnelMembers, PerAddress: f.TunnelPerAddress, Mbit: f.TunnelMbit, MemberMbit: f.TunnelMemberMbit})
+	allow := func(to netip.AddrPort) bool {
+		return keeper != nil && keeper.Lists(to) || slices.ContainsFunc(f.TunnelAllow, func(p netip.Prefix) bool { return p.Contains(to.Addr()) })
+	}
+	server = tunnel.NewServer(tunnel.Limits{Members: f.TunnelMembers, PerAddress: f.TunnelPerAddress, Mbit: f.TunnelMbit, MemberMbit: f.TunnelMemberMbit, AllowPrivate: allow})
 	mux := http.NewServeMux()
 	mux.Handle("GET "+tunnel.Path, server)
 	slog.Info("serving tunnels", "listen", listener.Addr(), "tls", !f.TunnelPlain)

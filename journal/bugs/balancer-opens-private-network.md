@@ -11,3 +11,7 @@
 - **A second attempt** at the changed client. The server now remembers an address that has brought a request for a public host, and takes it for a balancer from then on. The same test fails without that.
   A client that comes before any honest one sends the very bytes of a member inside the network, so no rule can tell the two apart. It gets a dozen datagrams through, whose bytes it cannot choose, unless a Skein node answers.
   Telling them apart takes a setting by the operator, with a default that would end the private tunnels that work today.
+- **The third attempt** does that, and deletes both guesses. A tunnel reaches a private or loopback address only if the operator has listed it, with `--tunnel-allow` or in the fleet's signed list.
+  No header counts towards that, so a forged `X-Forwarded-For` behind a balancer that ends TLS gains nothing either. The test now asserts both, and was seen to fail on the old code.
+  Counting the fleet's list left every case with keepers on a private network unchanged. Only `private_tunnel_reaches_nobody`, an introducer on a private network, needed the flag.
+  The cost is that flag, and that direct clients on a private network have no quota for their address.
