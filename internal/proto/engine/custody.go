@@ -126,8 +126,7 @@ func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 	switch kind {
 	case frame.KindQuery:
 		if f := frame.ReadQuery(r); r.Err() == nil && !c.owned.WithholdsReceipts(from) {
-			// A gap that turns up is fetched, and so is a message that only a look can show to be delivered.
-			f.Passed = f.Passed && !c.store.GivenUp(f.ID) && c.store.Lookup(f.ID) != store.Unsure
+			f.Passed = c.answersWithoutFetching(f)
 			// An old pin must not bring skipped history. If it is still a head, it is fetched as one.
 			if c.outbox.Query(now, from, f, c.peers()) && (!f.Pin || f.ID.Height >= c.store.FetchFrom()) {
 				c.heldBy(from, f.ID)
@@ -149,6 +148,16 @@ func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 		c.drainHistory()
 	}
 	return true
+}
+
+// answersWithoutFetching reports whether a query is answered at once, even if the answer is that the member has skipped its ID.
+// A gap that is still wanted is fetched first, and so is a message that only a look can show to be delivered.
+func (c *Channel) answersWithoutFetching(q frame.Query) bool {
+	if want := c.horizon.Wants(q.ID); want != horizon.NoGap {
+		return want == horizon.Unwanted
+	}
+	// A gap that has just arrived is answered for once it is on disk.
+	return q.Passed && !c.store.GivenUp(q.ID) && c.store.Lookup(q.ID) != store.Unsure
 }
 
 // heldBy has id fetched from a neighbour that says it holds it.

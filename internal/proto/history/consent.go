@@ -69,12 +69,22 @@ func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 }
 
 // GiveUp gives up the IDs that are missing now, and no others.
-func (h *History) GiveUp(now mono.Time) { h.giveUpIf(now, func(wire.ID) bool { return true }) }
+func (h *History) GiveUp(now mono.Time) {
+	gaps := h.missingGaps()
+	for _, g := range gaps {
+		g.declined = !h.member.Consents(g.id)
+	}
+	h.giveUp(now, gaps, false)
+}
 
-// giveUpIf is GiveUp for those that pass a test.
+// giveUpIf gives up the missing IDs that pass a test, without the app's word.
 func (h *History) giveUpIf(now mono.Time, passes func(wire.ID) bool) {
+	h.giveUp(now, slices.DeleteFunc(h.missingGaps(), func(g *gap) bool { return !passes(g.id) }), false)
+}
+
+func (h *History) missingGaps() []*gap {
 	h.Changed()
-	h.giveUp(now, slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) || !passes(g.id) }), false)
+	return slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !g.missing || !h.mayGiveUp(g.id) })
 }
 
 // giveUp makes a waiver for each gap, lowest first, so that what the member holds between two gaps is delivered unmarked.
@@ -94,9 +104,11 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 			start = g.expired
 		}
 		above := g.id.Height + 1
-		w := store.Waiver{Gaps: []wire.ID{g.id}, LateUnder: above, Unspread: g.unspread && !start}
-		if w.Unspread { // a neighbour that has only given it up knows nothing of its ancestors
-			g.past = nil
+		w := store.Waiver{Gaps: []wire.ID{g.id}, LateUnder: above, Reason: store.Automatic}
+		if g.unspread && !start { // a neighbour that has only given it up knows nothing of its ancestors
+			w.Reason, g.past = store.Unspread, nil
+		} else if g.declined {
+			w.Reason = store.Declined
 		}
 		if g.past != nil {
 			w.Floor, w.LateUnder = above, min(above, g.past.LateUnder)

@@ -78,6 +78,8 @@ func (a *actor) Synced() bool { return false }
 
 func (a *actor) Passed() []wire.ID { return a.givenUp() }
 
+func (a *actor) Seeks(id wire.ID) bool { return slices.Contains(a.Passed(), id) }
+
 func (a *actor) Owed(wire.ID) bool { return a.owed }
 
 func (a *actor) HeadsUnder(height uint64) []wire.ID {

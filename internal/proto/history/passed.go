@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/store/past"
 )
 
 // A message that the app has given up may turn up at a neighbour. That names only its heads, and what follows the
@@ -20,7 +21,7 @@ const (
 	// A neighbour gets askBatch questions every askEvery, and each up to askTries times, until it has answered that it lacks the ID.
 	askBatch, askEvery, askTries = 16, time.Second, 8
 	// maxLacks is how many such answers are remembered: more than a member has gaps to ask for.
-	maxLacks = 512
+	maxLacks = 2 * past.MaxWaived
 )
 
 type asking struct {
@@ -42,6 +43,9 @@ type question struct {
 func (n *neighbour) asked(id wire.ID) int {
 	return slices.IndexFunc(n.questions, func(q question) bool { return q.id == id })
 }
+
+// AskAgain has the present neighbours asked for all the wanted gaps, as after a give-up.
+func (h *History) AskAgain(now mono.Time) { h.beginAsking(now) }
 
 func (h *History) beginAsking(now mono.Time) { h.askAt, h.askPause = now.Add(firstAsk), firstAsk }
 
@@ -118,7 +122,7 @@ func (h *History) takeAnswer(now mono.Time, from *mesh.Peer, said frame.Search) 
 	n := h.neighbours.At(from)
 	switch at := n.asked(said.ID); {
 	case !said.Reply:
-	case said.Claim != nil && said.Claim.Hops == 0 && slices.Contains(h.member.Passed(), said.ID):
+	case said.Claim != nil && said.Claim.Hops == 0 && h.member.Seeks(said.ID):
 		if at < 0 {
 			at = len(n.questions)
 			h.expect(now, n, said.ID)
@@ -126,16 +130,17 @@ func (h *History) takeAnswer(now mono.Time, from *mesh.Peer, said frame.Search) 
 		n.fills, n.questions[at].held, h.Offers = true, true, append(h.Offers, Offer{from, said.ID})
 	case at >= 0:
 		n.questions = slices.Delete(n.questions, at, at+1)
-		if !slices.Contains(n.lacks, said.ID) {
-			n.lacks = append(n.lacks[max(0, len(n.lacks)+1-maxLacks):], said.ID)
+		if n.lacks == nil || len(n.lacks) >= maxLacks { // forgotten answers are asked for again
+			n.lacks = map[wire.ID]bool{}
 		}
+		n.lacks[said.ID] = true
 	}
 }
 
 // MayGet reports whether a neighbour has yet to say that it lacks one of those gaps. That neighbour is asked.
 func (h *History) MayGet(now mono.Time, ids []wire.ID) bool {
 	unsure := slices.DeleteFunc(slices.Clone(h.member.Peers()), func(p *mesh.Peer) bool {
-		return !slices.ContainsFunc(ids, func(id wire.ID) bool { return !slices.Contains(h.neighbours.At(p).lacks, id) })
+		return !slices.ContainsFunc(ids, func(id wire.ID) bool { return !h.neighbours.At(p).lacks[id] })
 	})
 	return len(unsure) > 0 && h.askForPassed(now, unsure...)
 }

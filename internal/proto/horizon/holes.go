@@ -37,12 +37,6 @@ func (h *Horizon) expiredHead(id wire.ID) bool {
 	return h.settings.RetainAge > 0 && id.Height >= h.store.Top() && h.graph.Copies() == 0 && !h.store.Unspread(id)
 }
 
-// Spurns reports whether id had expired at a keeper's siblings before it came here. To fetch it would bring all its history back.
-func (h *Horizon) Spurns(id wire.ID) bool {
-	return h.keeps() && h.settings.RetainAge > 0 && id.Height < h.store.Floor() && id.Height < h.store.Waived().Start &&
-		h.store.GivenUp(id) && !h.store.Unspread(id)
-}
-
 // Holes returns them in ascending order. The caller must not change the slice.
 func (h *Horizon) Holes(now mono.Time) []wire.ID {
 	last, skipped := &h.holes, h.store.Skipped()

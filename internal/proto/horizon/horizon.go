@@ -41,6 +41,8 @@ type Horizon struct {
 	settings   *folder.Settings
 	neighbours Neighbours
 	sureRoom   func() int64
+	// lastRoom is what sureRoom returned to NoteRoom.
+	lastRoom int64
 
 	// refetched holds the latest trimmed bundles that were fetched again to be recognised.
 	refetched []*wire.Bundle

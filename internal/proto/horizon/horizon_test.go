@@ -75,7 +75,7 @@ func TestAMemberThatHasLatelyGivenUpALowMessageVouchesForNoEarlierJoin(t *testin
 func TestAGiveUpUnderTheStartIsNotToldAsTrimming(t *testing.T) {
 	m, h := newHorizon(t)
 	id := wire.ID{Height: 2}
-	m.Store.Waive(store.Waiver{Gaps: []wire.ID{id}, Unspread: true, Start: 20, Floor: 20})
+	m.Store.Waive(store.Waiver{Gaps: []wire.ID{id}, Reason: store.Unspread, Start: 20, Floor: 20})
 	m.Check(m.Store.Flush())
 	m.Store.ApplyWaiver()
 	if got := h.Stance(id, false, nil); got != frame.Passed {

@@ -33,28 +33,16 @@ func (h *Horizon) Stance(id wire.ID, trims bool, insists func() bool) frame.Stan
 	return frame.Unaware
 }
 
-// passed reports whether id was given up, is no history that the member has skipped, and has not come.
-func (h *Horizon) passed(id wire.ID) bool {
-	waived := h.store.Waived()
-	unspread := h.store.Unspread(id) && (id.Height >= waived.Start || !h.keeps())
-	return (unspread || id.Height >= max(waived.Start, waived.Floor)) && h.stillLacks(id)
-}
-
-// Passed returns the latest gaps of that kind.
-func (h *Horizon) Passed() []wire.ID {
-	return slices.DeleteFunc(slices.Clone(h.store.Gaps()), func(id wire.ID) bool { return !h.passed(id) })
-}
-
 func (h *Horizon) stillLacks(id wire.ID) bool {
 	return h.store.GivenUp(id) && h.store.Lookup(id) == store.Absent
 }
 
-// GaveUpUnspread reports whether id is passed, and was not given up as trimmed history. That says nothing to other members.
+// GaveUpUnspread reports whether id is wanted as a message, and was not given up as trimmed history. That says nothing to other members.
 func (h *Horizon) GaveUpUnspread(id wire.ID, trims bool) bool {
 	if h.keeps() {
 		return h.store.Unspread(id) && !h.store.Has(id)
 	}
-	return h.passed(id) && (h.store.Unspread(id) || !trims)
+	return h.Wants(id) == AsMessage && (h.store.Unspread(id) || !trims)
 }
 
 // Past describes the history that the member has trimmed or skipped, or for a newcomer all that it has had up to a position.

@@ -2,19 +2,23 @@ package roll
 
 import (
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/horizon"
 	"kestrel.example/skein/internal/store"
 )
 
-// InterestOf wants what was given up, since the leaver may hold its last copy. It never goes by the height of a head, which
-// may be new however low it is. Delivering the heads brings all that is new among the rest.
-func InterestOf(s *store.Store, id wire.ID, head bool) Interest {
+// InterestOf says what a member makes of a leaver's bundle, given what [horizon.Horizon.Wants] says of it. It takes any gap that
+// it would not drop, since the leaver may hold the last copy. It never goes by the height of a head, which may be new
+// however low it is. Delivering the heads brings all that is new among the rest.
+func InterestOf(s *store.Store, id wire.ID, head bool, want horizon.Want) Interest {
 	if s.Durable(id) {
 		return Held
 	}
 	switch verdict := s.Lookup(id); {
 	case verdict == store.Held || s.IsDamaged(id):
 		return Wanted
-	case verdict == store.Forgotten || !head && !s.GivenUp(id) && id.Height < max(s.FetchFrom(), s.Waived().Start):
+	case verdict == store.Forgotten || want == horizon.Unwanted:
+		return Unwanted
+	case want == horizon.NoGap && !head && id.Height < max(s.FetchFrom(), s.Waived().Start):
 		return Unwanted
 	}
 	return Wanted

@@ -63,7 +63,9 @@ func (v *Visitor) storedPart() (wire.ID, []byte) {
 
 // dropSpentParts deletes those of bundles that have come another way, or been given up. Their texts must not outlast the log's.
 func (v *Visitor) dropSpentParts() {
-	v.noteThin(func(t *folder.Thin) { *t = t.Without(v.has) })
+	refill := v.member.Thin().Refill.ID // given up, but wanted back
+	spent := func(id wire.ID) bool { return v.member.Holds(id) || v.member.Settled(id) && id != refill }
+	v.noteThin(func(t *folder.Thin) { *t = t.Without(spent) })
 }
 
 // takePart takes an answer to a fetch that holds one.

@@ -21,7 +21,7 @@ const (
 	SkippedName = "skipped"
 	// StartName is that of waived.StartCut.
 	StartName = "start"
-	// MaxWaived bounds the IDs in that file, at 190 KB.
+	// MaxWaived bounds the IDs in that file, at 190 KB, or twice that if each has an entry for its Reason.
 	MaxWaived = 4096
 	// MaxGaps is how many of the reported IDs are listed.
 	MaxGaps = 256
@@ -32,8 +32,8 @@ const (
 type Waiver struct {
 	// Gaps are given up and reported. They satisfy cites from then on.
 	Gaps []wire.ID
-	// Unspread is true if no member seemed to have had those gaps, so that their holder may yet bring them.
-	Unspread bool
+	// Reason says why they are given up.
+	Reason Reason
 	// Cited holds those of them that a logged bundle is proven to follow.
 	Cited []wire.ID
 	// Before holds the last IDs that precede a start from now. They count as delivered.
@@ -71,7 +71,12 @@ const (
 	format1Late waivedKind = 0x83
 	// citedThrough marks one whose height is waived.citedBy.
 	citedThrough waivedKind = 0x84
+	// declined and unspread give the Reason of a gap. They precede the gap's own entry, so that an earlier release, which
+	// takes an unknown kind for givenUp, still ends up with the right kind.
+	declined waivedKind = 0x85
 )
+
+var reasonKinds = map[Reason]waivedKind{Declined: declined, Unspread: unspread}
 
 // waived is the sum of a member's waivers.
 type waived struct {
@@ -81,8 +86,10 @@ type waived struct {
 	Skipped uint64
 	// Unverified holds the latest messages that were kept out of the log as trimmed history, with no proof of that.
 	Unverified []wire.ID
-	// Unspread holds the latest gaps that were given up as such.
-	Unspread []wire.ID
+	// reasons holds those of the gaps in IDs that are not Automatic.
+	reasons map[wire.ID]Reason
+	// AutomaticUnder is above all the Automatic gaps. It is worked out from them, and not stored.
+	AutomaticUnder uint64
 	// Borrowed is stored apart from the member's own cut, so that a false one can only cause late marks.
 	Borrowed                           cut.Cut
 	Floor, SkipUnder, LateUnder, Start uint64
@@ -151,14 +158,11 @@ func (v *waived) Add(w Waiver) (gaps []wire.ID) {
 	for _, id := range w.Gaps {
 		if v.IDs[id] == 0 {
 			v.IDs[id], v.Above, gaps = givenUp, max(v.Above, id.Height+1), append(gaps, id)
+			v.setReason(id, w.Reason)
 		}
 	}
 	v.Gaps, v.Skipped = append(v.Gaps, gaps...), v.Skipped+uint64(len(gaps))
 	v.boundGaps()
-	if w.Unspread {
-		v.Unspread = slices.Concat(v.Unspread, gaps)
-		v.Unspread = v.Unspread[max(0, len(v.Unspread)-MaxGaps):]
-	}
 	if w.SkipUnder > 0 {
 		v.SkippedCut = nil
 	} else if v.SkippedCut == nil && v.SkipUnder > 1 && w.Cut.Top() > 0 {
@@ -198,6 +202,7 @@ func (v *waived) shed(keep []wire.ID) {
 		}
 		delete(v.IDs, id)
 	}
+	maps.DeleteFunc(v.reasons, func(id wire.ID, _ Reason) bool { return !v.GivenUp(id) })
 }
 
 // Append encodes the file:
@@ -216,14 +221,14 @@ func (v *waived) AppendFormat2(b []byte) []byte {
 		b = binary.AppendUvarint(b, n)
 	}
 	b = wire.AppendIDs(b, v.Gaps)
+	for _, id := range slices.SortedFunc(maps.Keys(v.reasons), wire.ID.Compare) {
+		b = append(wire.AppendID(b, id), byte(reasonKinds[v.reasons[id]]))
+	}
 	for _, id := range slices.SortedFunc(maps.Keys(v.IDs), wire.ID.Compare) {
 		b = append(wire.AppendID(b, id), byte(v.IDs[id]))
 	}
 	for _, id := range v.Unverified {
 		b = append(wire.AppendID(b, id), byte(unverified))
-	}
-	for _, id := range v.Unspread {
-		b = append(wire.AppendID(b, id), byte(unspread))
 	}
 	if v.Format1LateUnder > 0 {
 		b = append(wire.AppendID(b, wire.ID{Height: v.Format1LateUnder}), byte(format1Late))
@@ -248,7 +253,9 @@ func ParseWaived(data []byte, format2 bool) (waived, bool) {
 		case unverified:
 			v.Unverified = append(v.Unverified, id)
 		case unspread:
-			v.Unspread = append(v.Unspread, id)
+			v.setReason(id, Unspread)
+		case declined:
+			v.setReason(id, Declined)
 		case unfollowed:
 			v.LateUnder = max(v.LateUnder, id.Height+1)
 		case format1Late:
@@ -262,6 +269,11 @@ func ParseWaived(data []byte, format2 bool) (waived, bool) {
 			v.IDs[id] = kind
 		}
 	}
+	for id := range v.IDs {
+		if v.GivenUp(id) && v.Reason(id) == Automatic {
+			v.setReason(id, Automatic)
+		}
+	}
 	return v, r.Err() == nil
 }
 
@@ -271,7 +283,7 @@ var waivedFiles = smallfile.Twins{Name: WaivedName, Rank: func([]byte) uint64 { 
 // with returns the sum once pending have taken effect. It shares the borrowed cut, unless they add to that.
 func (v *Waivers) with(pending []Waiver) waived {
 	next := v.waived
-	next.IDs, next.Gaps = maps.Clone(next.IDs), slices.Clone(next.Gaps)
+	next.IDs, next.reasons, next.Gaps = maps.Clone(next.IDs), maps.Clone(next.reasons), slices.Clone(next.Gaps)
 	if slices.ContainsFunc(pending, Waiver.borrows) {
 		next.Borrowed = next.Borrowed.Clone()
 	}

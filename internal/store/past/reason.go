@@ -1,0 +1,34 @@
+package past
+
+import "kestrel.example/skein/internal/format/wire"
+
+// Reason says why an ID was given up. It is stored with the gap, so it stays true when the member's settings change later.
+type Reason uint8
+
+const (
+	// Automatic means that the node gave the ID up by itself, because of a retention limit, a disk budget, a first catch-up,
+	// a start from now or GiveUpAfter. The app never agreed to lose this message, so the node tries to get it back.
+	//
+	// A gap with no stored reason, as in the folders of earlier releases, is Automatic too. That is the safe reading:
+	// at worst the node fetches some history that the app had declined, and marks it late.
+	Automatic Reason = iota
+	// Declined means that other members had trimmed the ID, the node would have gone on waiting, and the app called GiveUp.
+	Declined
+	// Unspread means that no member seemed ever to have had the ID, whoever gave it up. Its author may still bring it.
+	Unspread
+)
+
+// Reason returns why id was given up. It is meaningful only if GivenUp is true.
+func (v *waived) Reason(id wire.ID) Reason { return v.reasons[id] }
+
+// setReason records the reason of a gap. Only those other than Automatic take room.
+func (v *waived) setReason(id wire.ID, reason Reason) {
+	if reason == Automatic {
+		v.AutomaticUnder = max(v.AutomaticUnder, id.Height+1)
+		return
+	}
+	if v.reasons == nil {
+		v.reasons = map[wire.ID]Reason{}
+	}
+	v.reasons[id] = reason
+}
