@@ -35,7 +35,7 @@ var fates = map[string]string{
 	"Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
 	"JoinedAt": "L", "JoinedUptime": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
 	"Ousted": "L", "Pushed": "L", "Reading": "L", "Returns": "L",
-	"Backfill": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
+	"Backfill": "L", "Confirmed": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
 	// These are one device's pushes.
 	"Fleet.Pending": "LD", "Fleet.Subscription": "LD", "Fleet.Told": "LD",
 	// This is one fleet's word.

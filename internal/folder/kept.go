@@ -20,14 +20,20 @@ type Kept struct {
 	Apart []wire.ID `json:"apart,omitempty"`
 	// Last is the one of the latest receipts.
 	Last wire.ID `json:"last,omitzero"`
-	// Ahead is the height up to which they were kept while the member was too far behind to log them.
-	Ahead uint64 `json:"ahead,omitempty"`
 }
 
 // Span holds the heights from one up to another.
 type Span struct {
 	From uint64 `json:"from,omitempty"`
 	UpTo uint64 `json:"up_to"`
+}
+
+// LastRun returns the messages that the latest receipts were for.
+func (k Kept) LastRun() ConfirmedRun {
+	if k.UpTo == k.Last.Height && !slices.Contains(k.Apart, k.Last) {
+		return ConfirmedRun{From: k.From, Last: k.Last}
+	}
+	return ConfirmedRun{From: k.Last.Height, Last: k.Last}
 }
 
 // Covers reports whether m, which this folder's key has signed, is in a span.

@@ -94,3 +94,37 @@ func getMessage(w http.ResponseWriter, r *http.Request, c *skein.Channel) error 
 	_, _ = w.Write(append(appendFields(fmt.Appendf(start, `"state":"%s",`, c.State(id)), m), "}\n"...))
 	return nil
 }
+
+// maxStates is how many messages one request may ask about.
+const maxStates = 1000
+
+type messageState struct {
+	stateReply
+	Kept bool `json:"kept"`
+}
+
+// listStates gives a screenful of marks in one request.
+func listStates(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
+	var body struct {
+		IDs []string `json:"ids"`
+	}
+	if err := decode(w, r, &body); err != nil {
+		return err
+	}
+	if body.IDs == nil || len(body.IDs) > maxStates {
+		return fmt.Errorf("%w: the body must have ids, and at most %d", view.ErrBadRequest, maxStates)
+	}
+	states := make([]messageState, len(body.IDs))
+	for i, text := range body.IDs {
+		id, err := view.ParseID(text)
+		if err != nil {
+			return err
+		}
+		kept := c.Kept(id) // first, so that a message is never given as kept and only saved
+		states[i] = messageState{stateReply{id.String(), c.State(id).String()}, kept}
+	}
+	if err := view.Ended(c); err != nil {
+		return err
+	}
+	return reply(w, http.StatusOK, map[string]any{"states": states})
+}

@@ -57,6 +57,8 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/channels/{channel}/events":        s.in(streamEvents),
 		"POST /v1/channels/{channel}/ephemeral":    s.in(sendEphemeral),
 		"GET /v1/channels/{channel}/outbox":        s.in(listOutbox),
+		"GET /v1/channels/{channel}/pending":       s.in(listPending),
+		"POST /v1/channels/{channel}/states":       s.in(listStates),
 		"POST /v1/channels/{channel}/sync":         s.in(syncChannel),
 		"PUT /v1/channels/{channel}/subscription":  s.in(subscribe),
 		"POST /v1/push":                            s.openPush,

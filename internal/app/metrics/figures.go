@@ -81,7 +81,7 @@ var channelFigures = []figure[skein.Status]{
 	{"skein_skipped_total", "Messages that were given up or skipped.",
 		func(s skein.Status) float64 { return float64(s.Skipped) }},
 	{"skein_neighbours", "Links to other members.",
-		func(s skein.Status) float64 { return float64(len(s.Neighbours)) }},
+		func(s skein.Status) float64 { return float64(links(s)) }},
 	{"skein_behind", "Messages still to fetch, estimated.",
 		func(s skein.Status) float64 { return float64(s.Behind) }},
 	{"skein_missing", "Messages that no reachable member holds.",
@@ -105,7 +105,7 @@ var channelFigures = []figure[skein.Status]{
 	{"skein_synced", "Channels whose log has all that the neighbours have.",
 		func(s skein.Status) float64 { return flag(s.Synced) }},
 	{"skein_alone", "Channels with no link to another member.",
-		func(s skein.Status) float64 { return flag(len(s.Neighbours) == 0) }},
+		func(s skein.Status) float64 { return flag(links(s) == 0) }},
 	{"skein_paused", "Channels that are paused.",
 		func(s skein.Status) float64 { return flag(s.Paused) }},
 	{"skein_catching_up", "Channels in which the node is catching up.",
@@ -174,4 +174,14 @@ var introducerFigures = []figure[skein.IntroducerStats]{
 		func(s skein.IntroducerStats) float64 { return float64(s.RelayedBytes) }},
 	{"skein_introducer_over_quota_total", "Packets not relayed, because a quota was used up.",
 		func(s skein.IntroducerStats) float64 { return float64(s.OverQuota) }},
+}
+
+// links counts a channel's neighbours, without the keepers that it only calls.
+func links(s skein.Status) (count int) {
+	for _, n := range s.Neighbours {
+		if n.Linked {
+			count++
+		}
+	}
+	return count
 }

@@ -118,6 +118,7 @@ type Channel struct {
 	End           string      `json:"end"`
 	Messages      uint64      `json:"messages"`
 	Trimmed       uint64      `json:"trimmed"`
+	Online        bool        `json:"online"`
 	Neighbours    []Neighbour `json:"neighbours"`
 	CatchingUp    bool        `json:"catching_up"`
 	Behind        int         `json:"behind"`
@@ -172,7 +173,7 @@ type Author struct {
 	Bytes    uint64    `json:"bytes"`
 }
 
-// Neighbour describes a link.
+// Neighbour describes a link, or a keeper that the node is catching up from.
 type Neighbour struct {
 	Key     string  `json:"key"`
 	Addr    string  `json:"addr"`
@@ -181,6 +182,8 @@ type Neighbour struct {
 	Loss    float64 `json:"loss"`
 	RateIn  int64   `json:"rate_in"`
 	RateOut int64   `json:"rate_out"`
+	Keeper  bool    `json:"keeper"`
+	Linked  bool    `json:"linked"`
 }
 
 // ChannelOf describes c, whose status is s.
@@ -188,7 +191,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 	return Channel{
 		ID: c.ID().String(), Name: s.Name, Start: s.Start.String(), End: s.End.String(),
 		Messages: max(s.End.Index, s.Start.Index) - s.Start.Index, Trimmed: s.Start.Index,
-		Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
+		Online: s.Online, Neighbours: list(s.Neighbours, neighbourOf), CatchingUp: s.CatchingUp, Behind: s.Behind, Missing: list(s.Missing, skein.ID.String),
 		Outbox: s.Outbox, Owed: s.Owed, Stranded: s.Stranded, Recovering: s.Recovering, OutboxLost: s.Counters.OutboxLost,
 		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: s.RetainBytes, RetainSeconds: int64(s.RetainAge / time.Second),
@@ -204,11 +207,14 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 }
 
 func neighbourOf(n skein.Neighbour) Neighbour {
-	return Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed, n.Loss, int64(n.RateIn), int64(n.RateOut)}
+	return Neighbour{n.Key.String(), n.Addr.String(), float64(n.RTT.Microseconds()) / 1000, n.Relayed, n.Loss, int64(n.RateIn), int64(n.RateOut), n.Keeper, n.Linked}
 }
 
 // Summary says in a line how the link is doing.
 func (n Neighbour) Summary() string {
+	if n.Keeper && !n.Linked {
+		return fmt.Sprintf("%.6s at %s: %.0f ms, a keeper", n.Key, n.Addr, n.RTTMs)
+	}
 	way := "at"
 	if n.Relayed {
 		way = "through"

@@ -68,9 +68,7 @@ func (c *Channel) tickCustody() {
 			c.amend(func(s *Settings) { s.Held = *done.Held })
 		}
 		c.trimming.Spare(now, done.Outrun)
-		for _, id := range done.Messages {
-			c.confirmed(id)
-		}
+		c.applyConfirmations(&done)
 		for _, id := range done.Pins {
 			c.unpin(id)
 		}

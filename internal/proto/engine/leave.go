@@ -28,6 +28,7 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 	})
 	n.departing = append(n.departing, c)
 	c.askFloors()
+	c.logConfirmed()
 	c.roll.SetLeaving(now, true)
 	if c.Owes() {
 		n.connect(now)
@@ -45,9 +46,8 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 // AfterDeparture has done called once the channel's files are deleted, or with the reason why they are not. It reports whether
 // that may be soon: the member waits only for a neighbour or an introducer to answer. Done must not call the node.
 func (c *Channel) AfterDeparture(done func(error)) (soon bool) {
-	messages, _ := c.outbox.Size()
 	c.handedOn = done
-	return messages == 0 && (len(c.peers()) > 0 || c.Owes() && c.group.TakingHeadcount())
+	return c.outbox.Unconfirmed() == 0 && (len(c.peers()) > 0 || c.Owes() && c.group.TakingHeadcount())
 }
 
 // Owes reports whether the member has something that must reach a member that is staying, or the keepers, before it is deleted.

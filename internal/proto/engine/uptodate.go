@@ -6,12 +6,34 @@ import (
 	"kestrel.example/skein/internal/proto/reconcile"
 )
 
-// freshness is what the app was last told of upToDate, and when that was looked at.
+// freshness is what the app was last told of its connection, and when that was looked at.
 type freshness struct {
-	told     bool
+	told     connection
 	lookedAt mono.Time
 	calls    reconcile.Calls
 	pull     progress.Pull
+}
+
+// connection is what the status says of how the member keeps up, by its neighbours or by its keepers.
+type connection struct {
+	online, synced bool
+	// behindKeepers is true while keepers answer, and have named messages that are still to arrive.
+	behindKeepers bool
+}
+
+func (c *Channel) connection() connection {
+	s := connection{synced: c.upToDate()}
+	s.online = s.synced || len(c.peers()) > 0 || c.visitor.InTouch()
+	if _, lacks := c.visitor.HighestLacked(); lacks && !s.synced {
+		s.behindKeepers = c.Pulling() || len(c.missing()) == 0 // what waits for a missing message is not on its way
+	}
+	return s
+}
+
+// messagesBehindKeepers estimates the messages between the log and the keepers' heads, while it lacks one of those.
+func (c *Channel) messagesBehindKeepers() int {
+	head, _ := c.visitor.HighestLacked()
+	return max(1, c.scale.Messages(c.bundlesUpTo(head.Height)))
 }
 
 func (c *Channel) measurePull() {
@@ -49,22 +71,22 @@ func (c *Channel) catchingUp() bool {
 	return c.phase() != phaseLive || len(c.peers()) > 0 && (!c.informed() || c.choosingStart())
 }
 
-// tellFreshness tells the app when upToDate has changed. While anything is parked, that takes a pass over all of it.
+// tellFreshness tells the app when its connection has changed. While anything is parked, that takes a pass over all of it.
 func (c *Channel) tellFreshness() {
 	f := &c.freshness
 	if c.measurePull(); !f.calls.Outdated() {
 		f.calls.Redo(c.now(), c.syncer, c.assuredByNeighbours)
 	}
 	if wait := f.lookedAt.Add(statusEvery).Sub(c.now()); wait > 0 && c.graph.Copies() > 0 {
-		if !f.told {
+		if !f.told.synced {
 			c.planUpkeep(wait)
 		}
 		return
 	}
 	f.lookedAt = c.now()
 	f.calls.Redo(c.now(), c.syncer, c.assuredByNeighbours)
-	if upToDate := c.upToDate(); upToDate != f.told {
-		f.told = upToDate
+	if present := c.connection(); present != f.told {
+		f.told = present
 		c.emit(Event{Kind: StatusChanged})
 	}
 }

@@ -109,15 +109,6 @@ func (g *Guest) Kept(b *wire.Bundle, from uint64) {
 	}
 }
 
-// KeptAhead follows Kept for a message that the member is too far behind to log.
-func (g *Guest) KeptAhead(id wire.ID) {
-	stored := &g.config.Settings.Fleet.Kept
-	stored.Ahead = max(stored.Ahead, id.Height)
-}
-
-// IsAhead reports whether an unconfirmed message may be such a one.
-func (g *Guest) IsAhead(id wire.ID) bool { return id.Height <= g.config.Settings.Fleet.Kept.Ahead }
-
 // audit forgets the receipts if the keepers have lost the last of those messages, and then calls next.
 func (a *attaching) audit(next func()) {
 	last := a.config.Settings.Fleet.Kept.Last

@@ -31,6 +31,9 @@ func (h *Holdings) Former(d Departure) folder.Former {
 	former, heads, recovering := h.settings.Former(), h.spreadHeads(d), h.settings.Recovery.Running()
 	former.KnowsLast = !recovering || h.settings.Recovery.KnowsLast
 	former.Dropped = h.outbox.Last() != nil || former.Dropped && recovering
+	if id, ok := h.outbox.LastEarly(); ok { // the keepers have it, though no head of the log covers it
+		heads = recovery.Highest(math.MaxInt, heads, []wire.ID{id})
+	}
 	if d.LastCopy {
 		former.GoneUnder = max(former.GoneUnder, h.store.Top()+1)
 		// A member that is leaving too may yet have the others, so they are searched for. What has expired is not cited.

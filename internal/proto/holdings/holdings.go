@@ -74,7 +74,7 @@ func (h *Holdings) Unconfirmed(id wire.ID) *wire.Message {
 	return nil
 }
 
-// Saved returns the saved, unconfirmed messages, lowest first.
+// Saved returns the saved messages of the outbox, lowest first.
 func (h *Holdings) Saved() (saved []*wire.Bundle) {
 	for _, m := range h.outbox.After(wire.ID{}, math.MaxInt) {
 		b, _ := h.outbox.Find(m.ID)

@@ -1,13 +1,10 @@
 package keeper_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/seat"
 )
 
@@ -80,26 +77,5 @@ func TestKeptEndsOnceAMemberLearnsOfALoss(t *testing.T) {
 		}
 		ann.phone.Wake(w.now)
 		w.within(5*time.Second, "the keeping", func() bool { return ann.Kept(id) && w.holders(1, id) >= 2 })
-	}
-}
-
-func TestAnAuthorInALargeChannelIsToldBeforeItHasCaughtUp(t *testing.T) {
-	w := newWorld(t)
-	ann, bob := w.attached(1), w.attached(1)
-	w.run(time.Minute)
-	settings := ann.Settings()
-	settings.Fleet.Large = true
-	must(0, folder.SaveSettings(ann.phone.disk, settings))
-	ann = ann.restart()
-	ann.phone.Sleep(w.now)
-	for range 20 {
-		bob.keep(strings.Repeat("b", 50_000))
-	}
-	id := ann.send("hello")
-	w.run(time.Second)
-	ann.phone.Wake(w.now)
-	w.within(5*time.Second, "the receipts", func() bool { return ann.Kept(id) })
-	if ann.State(id) != engine.StateSaved || !ann.KeptAhead(id) {
-		t.Errorf("its state is %v, and it is kept ahead: %v", ann.State(id), ann.KeptAhead(id))
 	}
 }

@@ -23,13 +23,16 @@ func (o *Outbox) Unkept(bytes int) (messages []*wire.Bundle) {
 	return messages
 }
 
-// Kept notes that keepers have a message, and all that it follows down to a height. That confirms them, once they are in the log.
+// Kept notes that keepers have a message, and all that it follows down to a height. That confirms them.
 func (o *Outbox) Kept(now mono.Time, id wire.ID, from uint64) {
 	e := o.find(id)
 	if e == nil || e.bundle == nil {
 		return
 	}
 	if e.kept, o.due = true, now; !e.apart {
+		if !e.logged && o.earlyAt == 0 {
+			o.earlyAt = now.Add(logGrace)
+		}
 		at, _ := o.search(id)
 		for _, earlier := range o.chain[:at] {
 			earlier.kept = earlier.kept || earlier.id.Height >= from

@@ -1,0 +1,12 @@
+package folder
+
+import "kestrel.example/skein/internal/format/wire"
+
+// ConfirmedRun names consecutive messages of the outbox that keepers have confirmed before their author's log had them.
+// The run counts only while the outbox holds Last. So it can never vouch for another message that has the same height,
+// such as one that was written after the outbox was lost.
+type ConfirmedRun struct {
+	// From is the least height that a message of the run can have.
+	From uint64  `json:"from,omitempty"`
+	Last wire.ID `json:"last"`
+}
