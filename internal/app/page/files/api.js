@@ -20,6 +20,9 @@ async function request(method, path, { headers, signal, body, shown, sending }) 
  * Makes a request and returns its JSON, if any. A refusal has a `code` that is a string; silence has none.
  * The option `shown` is a pass, which binds the request to one run of the node. `sending` is called as the
  * request leaves, after which an abort no longer keeps the node from acting on it. `timeout` is in milliseconds.
+ * @param {string} method
+ * @param {string} path
+ * @param {{signal?: AbortSignal, timeout?: number, body?: string, headers?: object, shown?: string, sending?: () => void}} [options]
  */
 export async function call(method, path, { signal, timeout = TIMEOUT_MS, ...options } = {}) {
   const response = await request(method, path, { ...options, signal: AbortSignal.any([AbortSignal.timeout(timeout), signal].filter(Boolean)) });

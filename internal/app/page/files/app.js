@@ -2,19 +2,20 @@
 
 import { pass } from "./access.js";
 import { call, decode } from "./api.js";
+import { showAppointment } from "./appointment.js";
 import { compose, startComposer } from "./composer.js";
 import { startDialogs, updateDialogs } from "./dialogs.js";
 import { $, button, element, isolated, list, nameOf, say, short, sleep } from "./dom.js";
 import { explain } from "./errors.js";
-import { drafts, read, unsent } from "./kept.js";
+import { drafts, fleets, read, unsent } from "./kept.js";
 import { listen } from "./live.js";
-import { startMembers } from "./members.js";
+import { requoteRemoval, startMembers } from "./members.js";
 import { requote } from "./quotes.js";
 import { Room } from "./room.js";
 import { unsentRow, voidRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
-import { began } from "./typing.js";
+import { began, isMuted } from "./typing.js";
 import { placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
 import { dismiss, judgeWritten, voided } from "./voided.js";
 
@@ -89,6 +90,8 @@ function show() {
   updateDialogs(node, channels);
   if (!channel) return;
   showStatus(channel, room.names, !problem);
+  showAppointment(channel, show);
+  if (channel.owner && channel.fleet && fleets.get(channel.id) !== channel.fleet.key) fleets.set(channel.id, channel.fleet.key);
   const voids = voided(channel.id);
   const forget = (...messages) => {
     dismiss(channel.id, messages);
@@ -96,7 +99,9 @@ function show() {
   };
   list($("voided"), voids, (message) => voidRow(node.key, message.post, () => forget(message)));
   Object.assign($("discard-voided"), { hidden: voids.length < 2, onclick: () => forget(...voids) });
-  list($("unsent"), waiting().filter((message) => message.channel === channel.id), (message) => unsentRow(message, show));
+  const mayWrite = channel.role !== "none" && channel.role !== "reader";
+  list($("unsent"), waiting().filter((message) => message.channel === channel.id).map((message) => [message, mayWrite]),
+    ([message]) => unsentRow(message, mayWrite, show));
 }
 
 function changed() {
@@ -147,7 +152,7 @@ setInterval(() => {
 }, CHECK_MS);
 
 async function review() {
-  if (node && !problem) await Promise.all([requote(channels), judgeWritten(() => channels)]).then(show).catch(console.debug);
+  if (node && !problem) await Promise.all([requote(channels), requoteRemoval(), judgeWritten(() => channels)]).then(show).catch(console.debug);
   setTimeout(review, REVIEW_MS);
 }
 review();
@@ -164,11 +169,13 @@ startDialogs(current, (channel) => {
   $("text").focus();
   wake();
 }, changed);
-startMembers(current, () => room.names, changed);
-listen((name, data) => {
+startMembers(current, () => room, changed);
+listen(async (name, data) => {
   if (name !== "ephemeral") return wake();
   const post = decode(data.payload);
-  if (data.channel === room?.id && post.text === "") began(data.from, post.name || short(data.from));
+  if (data.channel !== room?.id || post.text !== "") return;
+  const muted = await isMuted(current(), data.from).catch(() => true);
+  if (!muted && data.channel === room?.id) began(data.from, post.name || short(data.from));
 });
 $("skip").onclick = () => $("text").focus();
 $("menu").onclick = () => document.body.classList.toggle("choosing");

@@ -45,10 +45,19 @@ export function answer(id = "", quote = "") {
   $("text").focus();
 }
 
-/** Brings a message that was refused, or is void, back into the composer. */
+/**
+ * Brings a message that was refused, or is void, back into the composer. Several stand in the order in which they were
+ * written, before whatever else the user has typed. The draft notes the time and the length of each in `restored`.
+ */
 export function rewrite(message) {
   const { answers, quote } = message.answers ? message : draft;
-  edit({ text: [message.text, draft.text].filter(Boolean).join("\n"), answers, quote });
+  const restored = draft.text ? draft.restored ?? [] : [];
+  const earlier = restored.filter(({ at }) => at <= message.at).reduce((sum, { length }) => sum + length + 1, 0);
+  // The user may have edited the earlier ones since, so the message goes after the line on which they now end.
+  const lineEnd = `${draft.text}\n`.indexOf("\n", Math.min(earlier - 1, draft.text.length));
+  const [before, after] = earlier === 0 ? ["", draft.text] : [draft.text.slice(0, lineEnd), draft.text.slice(lineEnd + 1)];
+  const text = [before, message.text, after].filter(Boolean).join("\n");
+  edit({ text, answers, quote, restored: [...restored, { at: message.at, length: message.text.length }] });
   unsent.delete(message.key);
   $("text").focus();
 }

@@ -3,7 +3,7 @@
 
 import { call } from "./api.js";
 import { $, isolated, legible, list, nameOf, plural, say } from "./dom.js";
-import { explain, notify } from "./errors.js";
+import { explain, notify, report } from "./errors.js";
 import { waiting } from "./sender.js";
 import { voided } from "./voided.js";
 
@@ -126,10 +126,12 @@ export function startDialogs(current, entered, changed) {
   const { title, owned, ownerKey } = $("create-dialog").querySelector("form").elements;
   title.oninput = () => title.setCustomValidity(legible(title.value) ? "" : "Give the channel a name.");
   owned.oninput = () => {
-    ownerKey.parentElement.hidden = !owned.checked;
+    $("owner-key").hidden = !owned.checked;
+    say("copy-owner-key", "Copy the key");
     ownerKey.value ||= Array.from(crypto.getRandomValues(new Uint8Array(32)), (byte) => byte.toString(16).padStart(2, "0")).join("");
   };
-  title.form.onreset = () => { ownerKey.parentElement.hidden = true; };
+  $("copy-owner-key").onclick = () => navigator.clipboard.writeText(ownerKey.value).then(() => say("copy-owner-key", "Copied"), report);
+  title.form.onreset = () => { $("owner-key").hidden = true; };
   $("create-dialog").oninput = () => { createKey = crypto.randomUUID(); };
   onSubmit("create-dialog", ({ introducers }) => ask("POST", "/channels",
     { name: legible(title.value), introducers: introducers.value.split(/[\s,]+/).filter(Boolean), owner_key: owned.checked ? ownerKey.value : undefined },

@@ -11,10 +11,10 @@ function shelf(kind) {
   };
 }
 
-/** By channel, what is in the composer: {channel, title, key, text, answers, quote}. Each edit draws a new key. */
+/** By channel, what is in the composer: {channel, title, key, text, answers, quote, restored}. Each edit draws a new key. */
 export const drafts = shelf("draft");
 
-/** By key, drafts that were sent and that the node has yet to save, with {name, node, device, at, written, trouble, refused}. */
+/** By key, drafts that were sent and that the node has yet to save, with {name, node, device, at, written, trouble, code, refused}. */
 export const unsent = shelf("unsent");
 
 /** By channel, the position of the last message that the user has seen. An earlier version stored only its index. */
@@ -31,3 +31,9 @@ export const sifted = shelf("sifted");
 
 /** By channel, the ID of the user's last message, if the node was behind when it saved that. */
 export const early = shelf("early");
+
+/** By owned channel, whether the user was a moderator when they were last told of their role. */
+export const moderates = shelf("moderates");
+
+/** By channel, the key of its fleet of keepers. The node no longer names a fleet that is banned. */
+export const fleets = shelf("fleet");

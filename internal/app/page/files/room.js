@@ -4,8 +4,10 @@ import { call, indexOf, positionLost, postOf } from "./api.js";
 import { $, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
 import { early, read } from "./kept.js";
-import { addTick, confirm, label, logRow, pointUp, quoteOf, row } from "./rows.js";
+import { Names } from "./names.js";
+import { label, logRow, pointUp, quoteOf, row } from "./rows.js";
 import { saved } from "./sender.js";
+import { Ticks } from "./ticks.js";
 import { ended, forgetTypists } from "./typing.js";
 import { markRead, readUpTo, unmark, unreadCounter } from "./unread.js";
 import { watch } from "./voided.js";
@@ -24,7 +26,8 @@ const hidden = (message) => message.repeat || message.void;
 
 export class Room {
   /** The names that keys have used. */
-  names = new Map();
+  names;
+  #ticks = new Ticks();
   #abort = new AbortController();
   #work = Promise.resolve(); // the window changes one task at a time
   #queued = false;
@@ -54,7 +57,7 @@ export class Room {
    * changed follows when the reader has read more, or one of their messages turns out to be saved.
    */
   constructor(channel, self, resume, changed) {
-    Object.assign(this, { id: channel.id, self });
+    Object.assign(this, { id: channel.id, self, names: new Names(channel.id) });
     [this.#away, this.#newcomer] = [resume, !resume];
     [this.#channel, this.#changed] = [channel, changed];
     $("log").replaceChildren();
@@ -223,7 +226,7 @@ export class Room {
       this.#settle();
       await this.#showQuotes();
       await this.#showEarly();
-      await this.#askConfirmations();
+      await this.#ticks.update(this.#channel, this.#abort.signal);
     }).catch(() => {});
   }
 
@@ -400,7 +403,7 @@ export class Room {
 
   /** Draws the removed messages anew whose authors' names have come later. */
   #credit() {
-    for (const entry of this.#rows) if (entry.message.erased && !entry.name && this.names.has(entry.message.author)) this.#redraw(entry);
+    for (const entry of this.#rows) if (entry.message.erased && !entry.name && this.names.get(entry.message.author)) this.#redraw(entry);
   }
 
   #redraw(entry) { entry.row.replaceWith(Object.assign(entry, this.#draw(entry.message)).row); }
@@ -410,14 +413,14 @@ export class Room {
     const own = message.author === this.self && !hidden(message);
     const made = logRow(message, post, own, (id) => this.#goTo(id));
     if (own) this.#drawOwn(made, message.id, post);
-    if (post.name) this.names.set(message.author, post.name);
+    if (!message.erased && !message.void) this.names.learn(message, post.name);
     return { message, row: made, name: post.name, key: own && post.key };
   }
 
   /** Marks a row as the user's. The node has that message, so the row replaces any that said "not saved yet". */
   #drawOwn(made, id, post) {
     if (saved(this.#channel, post.key, id)) this.#changed();
-    return addTick(made, id);
+    return this.#ticks.add(made, id);
   }
 
   async #showQuotes() {
@@ -436,7 +439,9 @@ export class Room {
   /** Shows what is saved but not in the log yet, and what waits for a missing message. */
   async #showWaiting() {
     const pending = [];
-    const outbox = this.#channel.outbox > 0 ? (await this.#get(`/outbox?limit=${PAGE}`)).messages : [];
+    // A node that is behind may have confirmed messages that its log lacks, and its status does not count those.
+    const mayHaveAny = this.#channel.outbox > 0 || !this.#channel.synced || this.#pending.length > 0;
+    const outbox = mayHaveAny ? (await this.#get(`/pending?limit=${PAGE}`)).messages : [];
     watch(this.#channel, outbox);
     for (const message of outbox) {
       if (!message.void && !(await this.#find(message.id))) pending.push({ id: message.id, post: postOf(message) });
@@ -480,18 +485,6 @@ export class Room {
     const buried = message && this.#above(indexOf(message.position));
     if (message && !buried && this.#channel.synced && this.#last === this.#channel.end) early.delete(this.id);
     pointUp($("early"), buried && `You wrote: ${quoteOf(postOf(message))}`, () => early.delete(this.id), () => this.#goTo(early.get(this.id) ?? id));
-  }
-
-  // Messages are confirmed roughly in order, so the first that is not ends the round.
-  async #askConfirmations() {
-    let unkept = false;
-    for (const tick of $("log").querySelectorAll(this.#channel.fleet ? ".tick:not(.kept)" : ".tick:not(.confirmed)")) {
-      if (unkept && tick.matches(".confirmed")) continue;
-      const { state, kept } = await this.#get(`/messages/${tick.dataset.id}`);
-      if (state === "saved") return;
-      if (state === "confirmed") confirm(tick, kept);
-      unkept ||= state === "confirmed" && !kept;
-    }
   }
 
   /** Keeps a reader who follows the end there, whatever has changed the size of the log or of its box. */

@@ -50,23 +50,10 @@ export function logRow(message, post, own, goTo) {
   made.classList.toggle("erased", Boolean(message.erased));
   made.append(element("div", "actions", ...[
     message.under && !own && button("moderate ban", () => offerRole(message.author, "none", post.name), "Ban"),
-    message.under && !message.erased && button("moderate remove", () => offerRemoval(message.post, quoteOf(post)), "Remove"),
+    message.under && !message.erased && button("moderate remove", () => offerRemoval(message, quoteOf(post)), "Remove"),
     !message.erased && button("answer", () => answer(message.id, quoteOf(post)), "Reply"),
   ].filter(Boolean)));
   return made;
-}
-
-/** Marks a row as the user's own message with that ID. */
-export function addTick(made, id) {
-  const tick = Object.assign(element("span", "tick", "✓"), { title: "Saved on this node" });
-  tick.dataset.id = id;
-  made.querySelector(".heading").append(tick);
-  return made;
-}
-
-export function confirm(tick, kept) {
-  Object.assign(tick, kept ? { className: "tick confirmed kept", textContent: "✓✓✓", title: "Kept by the channel's keepers" }
-    : { className: "tick confirmed", textContent: "✓✓", title: "Confirmed by other members" });
 }
 
 /** Shows in parent a line that leads up the log, unless text is empty. Following it calls go; that or its × then calls forget. */
@@ -83,15 +70,16 @@ export function pointUp(parent, text, forget, go) {
 export function voidRow(self, post, forget) {
   const made = Object.assign(row(self, post), { className: "refused" });
   made.querySelector(".body").append(element("div", "fate", "Not sent, or withdrawn: a mute or ban has overtaken it, so nobody sees it. ",
-    button("edit", () => { rewrite({ text: post.text, answers: post.reply_to, quote: "…" }); forget(); }, "Edit"), button("", forget, "Discard")));
+    button("edit", () => { rewrite({ text: post.text, answers: post.reply_to, quote: "…", at: post.written }); forget(); }, "Edit"), button("", forget, "Discard")));
   return made;
 }
 
-/** Draws a message that only the browser has. changed follows if the user decides on it. */
-export function unsentRow(message, changed) {
+/** Draws a message that only the browser has. mayWrite says whether the user's role lets them write. changed follows if they decide on it. */
+export function unsentRow(message, mayWrite, changed) {
   const made = row(message.node, message);
   if (message.quote && !message.refused) made.querySelector("p").before(element("div", "quote", isolated(message.quote)));
-  const cause = message.trouble ? ` ${message.trouble}` : "";
+  const trouble = message.code === "not_allowed" && mayWrite ? "You could not write at the time, and now you can again." : message.trouble;
+  const cause = trouble ? ` ${trouble}` : "";
   const state = element("div", "fate", message.refused ? `Not sent.${cause} ` : `Not saved yet.${cause} It is kept here, and is sent when the node takes it.`);
   if (message.refused) {
     state.append(button("edit", () => { rewrite(message); changed(); }, "Edit"), button("", () => { unsent.delete(message.key); changed(); }, "Discard"));

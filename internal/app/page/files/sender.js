@@ -81,7 +81,7 @@ async function sendIn(channel, node, changed) {
       const refused = await final(error, channel);
       // The banner reports a silent node. Noted here, that would still be shown after the node is back.
       const told = typeof error.code === "string" && (refused || error.code !== "unknown_answer");
-      note(message, { refused, trouble: told ? explain(error) : "" });
+      note(message, { refused, code: error.code, trouble: told ? explain(error) : "" });
       if (!refused) return;
       changed(message);
     }

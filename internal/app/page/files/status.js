@@ -9,7 +9,7 @@ export function stateOf(channel, answering) {
   if (channel.disk_error) return ["behind", "cannot store messages"];
   if (channel.role === "none") return ["alone", "you are not a member"];
   if (channel.paused) return ["alone", "paused"];
-  if (channel.neighbours.length === 0 && !channel.synced) return ["alone", "no other member in reach"];
+  if (!channel.online) return ["alone", "no other member in reach"];
   if (channel.catching_up && channel.behind > 0) return ["behind", `catching up, ${channel.behind.toLocaleString("en")} behind`];
   if (channel.missing.length > 0) return ["behind", `${channel.missing.length} missing`];
   return channel.synced ? ["current", "up to date"] : ["behind", channel.catching_up ? "catching up" : "not yet up to date"];
@@ -22,6 +22,13 @@ function departure({ outbox, replaced }) {
   if (outbox > 0) return `, and still sending ${plural(outbox, "message")}. `;
   const doubt = replaced > 0 ? `It waits for ${plural(replaced, "member")} that another folder has replaced, and that may never return. ` : "";
   return `. Its history is kept until a member who stays has it. ${doubt}`;
+}
+
+/** Says why nothing answers. A node cannot tell servers that are down from a network that blocks them, unless something else answers. */
+function silence({ way, fleet, neighbours }) {
+  if (way.state !== "blocked") return false;
+  if (fleet) return `The keepers do not answer.${neighbours.length > 0 ? "" : " They may be down, or this network may block them."}`;
+  return neighbours.length === 0 && "No server answers. UDP may be blocked on this network, and no tunnel opens.";
 }
 
 /** Shows what is wrong with the node as a whole, apart from what the banners of the open channel say. */
@@ -63,11 +70,11 @@ export function showStatus(channel, names, answering) {
     channel.shelved > 0 && ["warn", `${plural(channel.shelved, "file")} of this channel could not be read, and what they hold is not shown or sent.`],
     // A gap also stands for whatever it follows, so nobody knows how many messages are absent.
     channel.skipped > 0 && ["warn", "This history has gaps: some messages were given up or skipped. Any that still arrive are marked as late."],
-    channel.way.state === "blocked" && ["warn", `UDP seems blocked, and no tunnel opens: ${channel.way.error}`],
+    silence(channel) && ["warn", silence(channel)],
     channel.other_versions.length > 0 &&
       ["warn", `This node cannot talk to ${plural(channel.other_versions.length, "member")} with another version of Skein.`],
   ].filter(Boolean), banner);
-  $("troubles").title = [...channel.gaps, ...channel.other_versions.map(({ addr, version }) => `${addr}: version ${version}`)].join("\n");
+  $("troubles").title = [...channel.gaps, ...channel.other_versions.map(({ addr, version }) => `${addr}: version ${version}`), channel.way.error].filter(Boolean).join("\n");
   const waits = [
     channel.missing.length > 0 && `At least ${plural(channel.missing.length, "message")} missing: no member in reach has a copy. Those that depend on one wait here.`,
     channel.recovering && `Sending waits until your earlier messages are back, since ${channel.recovering}.`,
@@ -75,9 +82,9 @@ export function showStatus(channel, names, answering) {
   $("missing").hidden = waits.length === 0;
   say("missing-text", waits.join(" "));
 
-  const neighbours = (answering ? channel.neighbours : []).map((n) => ({ ...n, name: names.get(n.key), rtt_ms: Math.round(n.rtt_ms) }));
+  const neighbours = (answering ? channel.neighbours : []).map((n) => ({ ...n, name: n.keeper ? "Keeper" : names.get(n.key), rtt_ms: Math.round(n.rtt_ms) }));
   list($("neighbours"), neighbours, (n) => Object.assign(
     element("div", "neighbour", avatar(n.key, n.name), element("bdi", "who", n.name || short(n.key)),
-      element("span", "rtt", `${n.relayed ? "relayed, " : ""}${n.rtt_ms || "<1"} ms`)),
+      ...(n.keeper ? [element("span", "badge", "server")] : []), element("span", "rtt", `${n.relayed ? "relayed, " : ""}${n.rtt_ms || "<1"} ms`)),
     { title: `${n.key}\n${n.addr}` }));
 }

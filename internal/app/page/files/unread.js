@@ -1,7 +1,7 @@
 // What the user has read, and which messages are never unread: their own, repeats, and those that are void or removed.
 
-import { call, decode, heightOf, indexOf, positionLost } from "./api.js";
-import { lastSeen, own, read, sifted, unsent } from "./kept.js";
+import { call, heightOf, indexOf, positionLost } from "./api.js";
+import { lastSeen, own, read, sifted } from "./kept.js";
 
 const SIFT_PAGE = 500; // messages of one channel that a refresh looks through
 const SIFT_MS = 200; // after this it leaves the other channels to the next refresh
@@ -85,16 +85,18 @@ export async function placeOwn(channels) {
     } else if (!sent.index) {
       const { position, state } = await call("GET", `/channels/${channel.id}/messages/${sent.id}`);
       if (position) own.set(sent.id, { ...sent, index: indexOf(position) });
-      else if (state !== "saved") own.delete(sent.id);
+      else if (state === "unknown" || state === "void") own.delete(sent.id);
     }
   }
 }
+
+const lost = new Map(); // channel -> a mark that the node has refused, and the log's end at the time
 
 /** Looks through a further page of a channel's unread messages for repeats, void or removed ones and the user's own. It starts again at each new change. */
 async function siftIn(channel, self) {
   const [place, was] = [readUpTo(channel), sifted.get(channel.id)];
   const from = indexOf(place);
-  if (from >= indexOf(channel.end)) return sifted.delete(channel.id);
+  if (from >= indexOf(channel.end) || lost.get(channel.id) === `${place} ${channel.end}`) return sifted.delete(channel.id);
   const { through, indexes, changes = [] } = was && was.from <= from && from <= indexOf(was.through) ? was : { through: place, indexes: [] };
   if (through === channel.end && !channel.owner) return undefined; // a change of verdicts leaves the end where it is
   try {
@@ -102,15 +104,18 @@ async function siftIn(channel, self) {
     const news = messages.filter(({ change, position }) => change && !changes.includes(position)).map(({ position }) => position);
     const met = [...changes.filter((position) => indexOf(position) >= from), ...news];
     if (news.length > 0 && through !== place) return sifted.set(channel.id, { from, through: place, indexes: [], changes: met });
-    const keys = new Set([...own.all(), ...unsent.all()].map(({ key }) => key));
-    const found = messages.filter(({ repeat, void: isVoid, erased, author, payload }) => repeat || isVoid || erased || (author === self && keys.has(decode(payload).key)));
+    const found = messages.filter(({ repeat, void: isVoid, erased, author }) => repeat || isVoid || erased || author === self);
     return sifted.set(channel.id, {
       from, changes: met, through: messages.at(-1)?.position ?? through,
       indexes: [...indexes.filter((index) => index > from), ...found.map(({ position }) => indexOf(position))],
     });
   } catch (error) {
-    if (positionLost(error)) return sifted.delete(channel.id);
-    throw error;
+    if (!positionLost(error)) throw error;
+    if (through === place) { // the mark itself is of another log, such as the one before a rejoin
+      checked.delete(channel.id);
+      lost.set(channel.id, `${place} ${channel.end}`);
+    }
+    return sifted.delete(channel.id);
   }
 }
 
