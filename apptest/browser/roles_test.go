@@ -170,7 +170,11 @@ func TestAPositionFromBeforeARejoinIsNotAskedForAgainAndAgain(t *testing.T) {
 	ann.Say(post("Ann", "one"), post("Ann", "two"))
 	n := startNode(t, ann, found(t, "another"))
 	var refused, refreshes atomic.Int32
+	var joining atomic.Bool // the page must not see the new log while that is shorter than the old one
 	b := openTab(t, n.tunnel(func(r *http.Response) error {
+		if joining.Load() {
+			return http.ErrAbortHandler
+		}
 		if r.StatusCode == http.StatusConflict {
 			refused.Add(1)
 		} else if r.Request.URL.Path == "/v1/channels" {
@@ -184,8 +188,10 @@ func TestAPositionFromBeforeARejoinIsNotAskedForAgainAndAgain(t *testing.T) {
 	n.call("DELETE /v1/channels/"+ann.ID().String()+"?discard=true", "")
 	Eventually(t, "the channel to go", func() bool { return b.texts("#channels .name") == "another" })
 	ann.Say(post("Ann", "three"))
+	joining.Store(true)
 	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, ann.Invite()))
 	n.awaitMessages(ann, 3)
+	joining.Store(false)
 	from := refreshes.Load()
 	Eventually(t, "six refreshes", func() bool { return refreshes.Load() >= from+6 })
 	if count := refused.Load(); count > 2 {
