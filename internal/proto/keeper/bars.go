@@ -48,6 +48,7 @@ func (k *Keeper) reviewAll(now mono.Time) {
 			k.review(now, c)
 		}
 	}
+	k.handOnAll(now)
 }
 
 // halfAttached reports whether this may be the only keeper that an attach has reached. A link would tell the members of the fleet,

@@ -21,6 +21,8 @@ type kept struct {
 	annex annex.Annex
 	owned bool
 	bars  bars
+	// handover is in use while the keeper is off the list.
+	handover handover
 	// entries is the length of its log when last seen, and edition that of its introducers.
 	entries, edition uint64
 	// damaged is what the siblings are told of its bad records.
@@ -71,6 +73,7 @@ func (k *Keeper) grown(now mono.Time, c *kept) {
 }
 
 func (k *Keeper) forget(id wire.ChannelID) {
+	k.channels[id].handover.stop()
 	k.quotas.leave(k.channels[id].tenant)
 	delete(k.channels, id)
 }
@@ -86,6 +89,8 @@ func (k *Keeper) conform(s *engine.Settings) (changed bool) {
 
 // follow brings an open channel in line with the list.
 func (k *Keeper) follow(now mono.Time, c *kept) {
+	c.handover.stop()
+	c.handover = handover{} // its heirs may have lost their seats
 	c.ShowFleet()
 	if settings := c.Settings(); k.conform(&settings) {
 		k.node.Join(now, settings, func(*engine.Channel, error) {})

@@ -17,6 +17,8 @@ const (
 	kindAcceptLoss
 	// KindRoom is package keeper's: a channel and a token, which a sibling answers with its refusal.
 	KindRoom
+	// KindHandOn is package keeper's too: a keeper that is off the list hands on a part of an owned channel.
+	KindHandOn
 )
 
 // poll asks a keeper what is new. Like a report, it may be followed by later fields.

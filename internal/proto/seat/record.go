@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // saveRetry is how soon a record that could not be written is tried again.
@@ -14,6 +15,8 @@ const saveRetry = time.Second
 // Record is what a keeper stores about its seats. It is kept as JSON, so the names are a format.
 type Record struct {
 	List []byte `json:"list"`
+	// FormerList is an earlier list that names this keeper, if List does not. It proves to the others that this was one of them.
+	FormerList []byte `json:"former_list,omitempty"`
 	// Whole has, for each shard, the Since of the seat in which this disk has been ready, or 0.
 	Whole [fleet.Shards]uint64 `json:"whole"`
 	// Vouched has the same for a seat that this disk has been filling while both siblings were ready and abreast.
@@ -35,6 +38,22 @@ func Founder() (r Record) {
 	}
 	return r
 }
+
+// SetList replaces the list of the keeper with that key. Earlier holds other lists of the fleet that it has, and may hold nils.
+func (r *Record) SetList(key wire.Key, list *fleet.List, earlier ...*fleet.List) {
+	stored, _ := fleet.ParseList(r.List) // a new folder has none
+	for _, old := range append(earlier, stored) {
+		if old != nil && old.Index(key) >= 0 {
+			r.FormerList = old.Raw
+		}
+	}
+	if r.List = list.Raw; list.Index(key) >= 0 {
+		r.FormerList = nil
+	}
+}
+
+// FormerList returns that of the record, or nil.
+func (s *Seats) FormerList() []byte { return s.record.FormerList }
 
 // Forget notes that the disk may lack some of what it has had of a shard.
 func (r *Record) Forget(shard fleet.Shard) { r.Whole[shard], r.Vouched[shard] = 0, 0 }
@@ -68,7 +87,8 @@ func (s *Seats) saveDeadline() mono.Time {
 
 func (s *Seats) save() {
 	list := cmp.Or(s.offered, s.list)
-	s.record.List, s.saveAt, s.writing = list.Raw, mono.Never, true
+	s.record.SetList(s.self.Key, list)
+	s.saveAt, s.writing = mono.Never, true
 	record := s.record
 	s.host.Save(record, func(now mono.Time, err error) {
 		if s.writing, s.saveErr = false, err; err != nil {

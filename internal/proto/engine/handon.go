@@ -1,0 +1,38 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/owned"
+	"kestrel.example/skein/internal/proto/roll"
+)
+
+// This file has what package keeper needs for a former keeper to hand an owned channel on, at both ends.
+
+// Guard returns the keeper of an owned channel's records, or nil for an open channel.
+func (c *Channel) Guard() *owned.Guard { return c.owned }
+
+// ListIDs returns up to count IDs of the log, in ascending order from an ID on. It returns false if the log cannot be read whole.
+func (c *Channel) ListIDs(from wire.ID, count int) (ids []wire.ID, ok bool) {
+	if c.Mending() {
+		return nil, false
+	}
+	return (*enrolled)(c).List(from, wire.MaxHeight+1, make([]wire.ID, 0, count))
+}
+
+// WantsOf returns those of a leaver's IDs that this member wants and has yet to store. Heads holds those that are heads of
+// the leaver's log. Settled is false while the member may come to want more, as when its own log is damaged.
+func (c *Channel) WantsOf(ids, heads []wire.ID) (wanted []wire.ID, settled bool) {
+	if c.cutting {
+		return nil, false
+	}
+	gaps := c.graph.Gaps()
+	for _, id := range ids {
+		_, awaited := slices.BinarySearchFunc(gaps, id, wire.ID.Compare)
+		if awaited || (*enrolled)(c).Interest(id, slices.Contains(heads, id)) == roll.Wanted {
+			wanted = append(wanted, id)
+		}
+	}
+	return wanted, !c.Mending() && !c.choosingStart()
+}

@@ -1,0 +1,147 @@
+package keeper_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/keeper"
+)
+
+// replaceLast has a new keeper take the place of the third, which must be down.
+func (w ownedWorld) replaceLast() {
+	fourth := w.newKeeper()
+	fourth.start()
+	w.run(10 * time.Second)
+	w.change(func(l *fleet.List) { must(0, l.Replace(w.keepers[2].listed().Key, fourth.listed())) })
+	w.within(time.Minute, "the refill", fourth.ready)
+}
+
+func (w ownedWorld) ownedHolders(id wire.ID) (count int) {
+	for _, k := range w.keepers {
+		if k.Node != nil && k.Channel(w.mod.ID()) != nil && k.Channel(w.mod.ID()).Holds(id) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAReplacedKeeperHandsOnAnOwnedChannel(t *testing.T) {
+	for _, when := range []string{"it starts with the new list", "it starts with the old list", "it restarts halfway", "a sibling is down"} {
+		t.Run(when, func(t *testing.T) {
+			w := newOwnedWorld(t)
+			former, first := w.keepers[2], w.list
+			bob, spammer := w.enter(w.newNode()), w.enter(w.newNode())
+			spam := spammer.keep("spam")
+			w.run(2 * time.Second)
+			bob.phone.Node, spammer.phone.Node = nil, nil
+
+			// Only the third keeper gets a ban, and more messages than one call carries.
+			w.keepers[0].cutOff, w.keepers[1].cutOff = true, true
+			w.mod.phone.cutOff, former.cutOff = true, true
+			var last wire.ID
+			var raws [][]byte
+			for range 300 {
+				last = w.mod.send(strings.Repeat("a", 3000))
+				w.run(step * 2)
+			}
+			w.run(5 * time.Second)
+			w.setRole(wire.KeyOf(spammer.phone.key), record.None)
+			for _, id := range w.mod.StoredHeads() {
+				raws = append(raws, ancestry(w.mod, id, spam)...)
+			}
+			held := former.Channel(w.mod.ID())
+			for _, r := range must(w.mod.Policy()).Papers(wire.KeyOf(spammer.phone.key)) {
+				held.Hosted().Parts()[r.Tier()].Take([][]byte{r.Raw})
+			}
+			held.TakeFromSibling(wire.Key{}, raws)
+			w.run(5 * time.Second)
+			if w.ownedHolders(last) != 1 {
+				t.Fatal("the message is not at just one keeper")
+			}
+			w.mod.phone.Node, former.Node = nil, nil
+			w.keepers[0].cutOff, w.keepers[1].cutOff, former.cutOff = false, false, false
+			w.replaceLast()
+			bob = bob.restart()
+			w.run(5 * time.Second)
+			news := bob.keep("news after the replacement")
+
+			switch latest := w.list; when {
+			case "it starts with the old list":
+				w.list = first
+				former.start()
+				w.list = latest
+			case "it restarts halfway":
+				former.start()
+				w.within(time.Minute, "the departure", func() bool { return former.Channel(w.mod.ID()).Settings().Departing })
+				w.run(50 * time.Millisecond)
+				former.start()
+			case "a sibling is down":
+				former.start()
+				w.within(time.Minute, "the departure", func() bool { return former.Channel(w.mod.ID()).Settings().Departing })
+				w.keepers[0].Node = nil
+			default:
+				former.start()
+			}
+			w.within(2*time.Minute, "the handing on", func() bool {
+				c := former.Channel(w.mod.ID())
+				if c != nil && c.Holds(news) {
+					t.Fatal("the former keeper has been given a new message")
+				}
+				return c == nil
+			})
+			if count := w.ownedHolders(last); count < fleet.Quorum {
+				t.Errorf("at its deletion, %d keepers have what only the former one had", count)
+			}
+			if !must(w.keepers[1].Channel(w.mod.ID()).Policy()).Bars(wire.KeyOf(spammer.phone.key)) {
+				t.Error("the ban that only it had is lost")
+			}
+		})
+	}
+}
+
+// ancestry returns a member's bundles from above one ID up to another.
+func ancestry(m member, head, above wire.ID) (raws [][]byte) {
+	seen := map[wire.ID]bool{}
+	for queue := []wire.ID{head}; len(queue) > 0; queue = queue[1:] {
+		if b := m.Bundle(queue[0]); b != nil && !seen[b.ID] && b.ID.Height > above.Height {
+			seen[b.ID], raws, queue = true, append(raws, b.Raw), append(queue, b.Parents...)
+		}
+	}
+	return raws
+}
+
+func TestOnlyAFormerKeeperMayHandOn(t *testing.T) {
+	w := newOwnedWorld(t)
+	former, first, stranger := w.keepers[2], w.list, w.newNode()
+	former.Node = nil
+	w.replaceLast()
+	stranger.start()
+	former.disk = w.newNode().disk
+	w.keepers[2] = w.keepers[3] // so that it starts as a plain node, with its key
+	former.start()
+	forged := fleet.Found([]fleet.Keeper{stranger.listed(), w.keepers[0].listed(), w.keepers[1].listed()})
+	must(0, forged.Sign(stranger.key))
+	for _, c := range []struct {
+		name   string
+		caller *node
+		list   *fleet.List
+		want   bool
+	}{{"a former keeper", former, first, true}, {"a stranger with the old list", stranger, first, false}, {"a stranger with its own list", stranger, forged, false}} {
+		request := keeper.EmptyOffer(c.list, w.mod.ID())
+		var got []byte
+		answered := false
+		c.caller.Call(&session.Call{To: session.Server(w.keepers[0].listed()), Request: request, Done: func(_ mono.Time, answer []byte) { got, answered = bytes.Clone(answer), true }})
+		c.caller.Tick(w.now)
+		w.within(5*time.Second, "the answer", func() bool { return answered })
+		if len(got) > 0 != c.want {
+			t.Errorf("%s gets the answer %x", c.name, got)
+		}
+	}
+}
