@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -62,6 +63,8 @@ type Told struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// Unended is true if a leaver has failed to end its subscription.
 	Unended bool `json:"unended,omitempty"`
+	// Former holds the fleets that the member has used before, oldest first.
+	Former []FormerFleet `json:"former_fleets,omitempty"`
 }
 
 // Marked returns Told for the next subscription, which takes the place of any that an older version has made.
@@ -146,12 +149,20 @@ type Farewell struct {
 	Known bool `json:"known,omitempty"`
 	// LeftAt is in Unix milliseconds.
 	LeftAt int64 `json:"left_at"`
+	// FormerFleet is the key of the fleet that it is for, or zero if that was the channel's last.
+	FormerFleet [len(wire.Key{})]byte `json:"former_fleet,omitzero"`
+	// Others holds the farewells to former fleets. Each goes into a file of its own.
+	Others []Farewell `json:"-"`
 }
 
 const farewellExt = ".farewell"
 
-func farewellFile(id wire.ChannelID) string {
-	return strings.TrimSuffix(formerFile(id), formerExt) + farewellExt
+func farewellFile(id wire.ChannelID, formerFleet wire.Key) string {
+	name := strings.TrimSuffix(formerFile(id), formerExt)
+	if formerFleet != (wire.Key{}) {
+		name += "-" + hex.EncodeToString(formerFleet[:8])
+	}
+	return name + farewellExt
 }
 
 // Farewell returns what the member would owe if it left now, or nil.
@@ -159,23 +170,33 @@ func (s *Settings) Farewell() *Farewell {
 	if s.Fleet.List == nil || s.Ticket != nil {
 		return nil
 	}
-	return &Farewell{
+	farewell := &Farewell{
 		Channel: s.Secret.Channel(), List: s.Fleet.List, Unit: s.Unit(), Heir: s.Fleet.Marked().Heir, Known: s.Fleet.Subscription != nil || s.Fleet.Told.Unended,
 		Introducers: IntroducerTexts(s.Introducers, s.IntroducerNames), SweptAt: s.Fleet.Told.SweptAt,
 	}
+	for _, former := range s.Fleet.Told.Former {
+		if former.Subscribed || former.Owed {
+			farewell.Others = append(farewell.Others, s.FarewellTo(former))
+		}
+	}
+	return farewell
 }
 
 func saveFarewell(fsys disk.FS, former Former) error {
 	if former.Farewell == nil {
 		return nil
 	}
-	farewell := *former.Farewell
-	farewell.LeftAt = former.LeftAt
-	data, err := json.Marshal(farewell)
-	if err != nil {
-		return err
+	for _, farewell := range append([]Farewell{*former.Farewell}, former.Farewell.Others...) {
+		farewell.LeftAt = former.LeftAt
+		data, err := json.Marshal(farewell)
+		if err != nil {
+			return err
+		}
+		if err := smallfile.Write(fsys, farewellFile(farewell.Channel, farewell.FormerFleet), data); err != nil {
+			return err
+		}
 	}
-	return smallfile.Write(fsys, farewellFile(farewell.Channel), data)
+	return nil
 }
 
 func farewellFiles(fsys disk.FS) (files []string, err error) {
@@ -218,8 +239,8 @@ func (c *Copy) addFarewells() error {
 }
 
 // RemoveFarewell deletes one that is no longer owed.
-func RemoveFarewell(fsys disk.FS, id wire.ChannelID) error {
-	return removeFarewells(fsys, []string{farewellFile(id)})
+func RemoveFarewell(fsys disk.FS, id wire.ChannelID, formerFleet wire.Key) error {
+	return removeFarewells(fsys, []string{farewellFile(id, formerFleet)})
 }
 
 func removeFarewells(fsys disk.FS, files []string) error {

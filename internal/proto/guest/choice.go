@@ -28,6 +28,7 @@ func (g *Guest) LoadList() {
 	if list, err := fleet.ParseList(stored.List); err == nil {
 		g.list, stored.List = list, list.Raw // a node's channels mostly have the same
 		g.ReviewList()
+		g.bidFormerFleets()
 	}
 }
 
@@ -39,6 +40,7 @@ func (g *Guest) ReviewList() {
 	guard, inUse := g.config.Guard, g.member.Visitor() != nil
 	switch may := guard.MayKeep(g.list.Fleet, true) || guard.AwaitsPass(g.list.Fleet); {
 	case may && !inUse:
+		g.fleetInUse()
 		g.member.UseFleet(g.list)
 	case inUse && !may:
 		g.stopOffering()
@@ -71,10 +73,14 @@ func (g *Guest) learn(list *fleet.List) {
 		return
 	}
 	if list.Fleet != visit.EditionOf(g.list).Fleet {
+		if g.list != nil {
+			g.retireFleet()
+		}
 		g.FleetReplaced()
 	}
 	g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.List = list.Raw })
 	if g.list = list; g.member.Visitor() != nil {
+		g.fleetInUse()
 		g.member.UseFleet(list)
 	}
 	g.ReviewList()

@@ -16,7 +16,7 @@ import (
 )
 
 // A node that has quit a kept channel owes the keepers the end of its subscription. One that knows of none tells them too,
-// since its folder may be an old copy.
+// since its folder may be an old copy. Ends for a channel's former fleets go the same way: see formerfleets.go.
 
 // maxBidding is how many farewells are on their way at once. Each has its turn for biddingTurn.
 const maxBidding, biddingTurn = 64, 10 * time.Second
@@ -53,6 +53,17 @@ type farewell struct {
 	restsUntil mono.Time
 }
 
+// farewellKey names a farewell. FormerFleet is zero in the one to a channel's last fleet.
+type farewellKey struct {
+	channel     wire.ChannelID
+	formerFleet wire.Key
+}
+
+func (w *farewell) key() farewellKey { return farewellKey{w.Channel, w.FormerFleet} }
+
+// urgent reports whether a subscription is known to be pushing. A former fleet pushes nothing for now, and may be gone for good.
+func (w *farewell) urgent() bool { return w.Known && w.FormerFleet == wire.Key{} }
+
 // caller waits for the keepers to be told of a channel's pushes.
 type caller struct {
 	channel wire.ChannelID
@@ -69,15 +80,15 @@ func (f *Farewells) Load() {
 
 func (f *Farewells) add(stored folder.Farewell) {
 	if list, err := fleet.ParseList(stored.List); err == nil {
-		f.forget(stored.Channel)
+		f.forget(farewellKey{stored.Channel, stored.FormerFleet})
 		stored.LeftAt = cmp.Or(stored.LeftAt, f.Wall().UnixMilli())
 		f.owed = append(f.owed, &farewell{Farewell: stored, list: list})
 	}
 }
 
-// forget ends a channel's for this run, and reports whether there was one.
-func (f *Farewells) forget(channel wire.ChannelID) bool {
-	at := slices.IndexFunc(f.owed, func(w *farewell) bool { return w.Channel == channel })
+// forget ends a farewell for this run, and reports whether it was owed.
+func (f *Farewells) forget(key farewellKey) bool {
+	at := slices.IndexFunc(f.owed, func(w *farewell) bool { return w.key() == key })
 	if at >= 0 {
 		f.owed[at].hush()
 		f.owed = slices.Delete(f.owed, at, at+1)
@@ -85,11 +96,16 @@ func (f *Farewells) forget(channel wire.ChannelID) bool {
 	return at >= 0
 }
 
-// drop ends a channel's for good.
-func (f *Farewells) drop(channel wire.ChannelID) {
-	if f.forget(channel) {
+// drop ends a farewell for good.
+func (f *Farewells) drop(key farewellKey) {
+	for g := range f.Lists.Guests {
+		if g.channel() == key.channel {
+			g.formerFleetEnded(key.formerFleet)
+		}
+	}
+	if f.forget(key) {
 		f.Commits.Enqueue(func() *commits.Task { // after a failure, the next start comes to the same end
-			return &commits.Task{Run: func() error { return folder.RemoveFarewell(f.FS, channel) }, Finish: func(error) {}}
+			return &commits.Task{Run: func() error { return folder.RemoveFarewell(f.FS, key.channel, key.formerFleet) }, Finish: func(error) {}}
 		})
 	}
 }
@@ -97,7 +113,7 @@ func (f *Farewells) drop(channel wire.ChannelID) {
 // hold takes back a channel's that is on its way, and returns it or a zero one.
 func (f *Farewells) hold(channel wire.ChannelID) folder.Farewell {
 	for _, w := range f.owed {
-		if w.Channel == channel {
+		if w.key() == (farewellKey{channel: channel}) {
 			w.hush()
 			return w.Farewell
 		}
@@ -106,7 +122,7 @@ func (f *Farewells) hold(channel wire.ChannelID) folder.Farewell {
 }
 
 func (f *Farewells) owes(channel wire.ChannelID) bool {
-	return slices.ContainsFunc(f.owed, func(w *farewell) bool { return w.Channel == channel })
+	return slices.ContainsFunc(f.owed, func(w *farewell) bool { return w.key() == farewellKey{channel: channel} })
 }
 
 func (w *farewell) hush() {
@@ -184,7 +200,7 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 	if len(f.owed) > 0 {
 		online, bidding := f.awake || f.anyGuest(func(g *Guest) bool { return g.member.Awake() }), 0
 		for _, w := range slices.Clone(f.owed) {
-			if w.Known && !online {
+			if w.urgent() && !online {
 				w.restsUntil = 0
 			}
 			switch at := max(w.againAt, w.restsUntil); {
@@ -203,7 +219,7 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 	f.callers = slices.DeleteFunc(f.callers, func(c *caller) bool {
 		if f.anyGuest(func(g *Guest) bool { return g.channel() == c.channel && g.hasCall() }) ||
 			slices.ContainsFunc(f.owed, func(w *farewell) bool {
-				return w.Channel == c.channel && w.errand != nil && (w.Known || !w.errand.Stuck())
+				return w.Channel == c.channel && w.errand != nil && (w.urgent() || !w.errand.Stuck())
 			}) {
 			return false
 		}
@@ -217,9 +233,9 @@ func (f *Farewells) Tick(now mono.Time, asleep bool) {
 func (f *Farewells) bid(now mono.Time, w *farewell) {
 	if w.errand == nil {
 		for g := range f.Lists.Guests {
-			if g.channel() == w.Channel && g.wantsPushes() && g.Subscribed() { // it has joined again, and can offer what takes the farewell's place
+			if g.channel() == w.Channel && g.wantsPushes() && g.Subscribed() && g.list.Fleet == w.list.Fleet { // it has joined again, and can offer what takes the farewell's place
 				if !g.config.Settings.Fleet.Pending {
-					f.drop(w.Channel)
+					f.drop(w.key())
 				}
 				return
 			}
@@ -234,7 +250,7 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 	}
 	switch list, err := w.errand.Tick(now); {
 	case list != nil || err != nil && !w.Known:
-		f.drop(w.Channel)
+		f.drop(w.key())
 		f.due = now
 	case err != nil:
 		w.hush()
@@ -243,7 +259,7 @@ func (f *Farewells) bid(now mono.Time, w *farewell) {
 		f.due = min(f.due, w.errand.Deadline(), w.beganAt.Add(biddingTurn))
 	default:
 		f.rest(now, w)
-		f.forget(w.Channel)
+		f.forget(w.key())
 		f.owed, f.due = append(f.owed, w), now
 	}
 }

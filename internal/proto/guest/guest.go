@@ -149,6 +149,7 @@ func (g *Guest) FleetReplaced() {
 	stored := &g.config.Settings.Fleet
 	if stored.Kept, g.kept.answered = (folder.Kept{}), nil; stored.Subscription != nil {
 		g.setSubscription(push.Target(*stored.Subscription))
+		g.subscription.newFleet = true
 	}
 }
 

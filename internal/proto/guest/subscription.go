@@ -40,6 +40,8 @@ type subscription struct {
 	doubted bool
 	// urgent is true once the app has ended a pause in this run. A node that is opened asleep must send nothing.
 	urgent bool
+	// newFleet is true if the pending one is owed only because the fleet was replaced. To the new keepers, all history looks like news.
+	newFleet bool
 	// insists is true once it has repeated its subscription in order to end a pause.
 	insists bool
 	// unsubscribeBy is when a leaver gives up, or 0.
@@ -72,6 +74,7 @@ func (g *Guest) Subscribe(target push.Target, done func(error)) (stop func()) {
 func (g *Guest) UnsubscribeAll(done func(error)) (stop func()) {
 	s, stopWaiting := &g.subscription, g.Subscribe(push.Target{}, done)
 	g.config.Settings.Fleet.Told.SweptAt, s.sweeping = push.SerialAt(g.member.Wall()), g.member.Visitor() != nil
+	g.endAtFormerFleets(g.config.Settings.Fleet.Told.SweptAt)
 	return func() {
 		if stopWaiting(); s.sweeping {
 			s.sweeping = false
@@ -104,8 +107,15 @@ func (g *Guest) SetPaused(paused bool) {
 // changeWish amends the settings. The calls that wait for the keepers fail if the disk keeps the new wish from them.
 func (g *Guest) changeWish(change func(*folder.Settings)) {
 	g.stopOffering()
+	before := g.config.Settings.Wish()
+	if g.list != nil && g.member.Visitor() == nil {
+		g.retireFleet()
+	}
 	g.config.Writer.Amend(change)
 	wish := g.config.Settings.Wish()
+	if wish.Target == nil || wish.Muted != before.Muted || !wish.Target.Equal(before.Target) {
+		g.endAtFormerFleets(0)
+	}
 	g.member.AfterCommit(func(err error) {
 		if err != nil && wish == g.config.Settings.Wish() && !g.mayOffer() {
 			g.endCalls(err)
@@ -192,13 +202,16 @@ func (g *Guest) subscriptionDeadline() mono.Time {
 // Part has the node end the subscription of a member that quits. It returns what the folder must keep for that, or nil.
 func (g *Guest) Part() *folder.Farewell {
 	farewell := g.config.Settings.Farewell()
-	if g.subscription.parted = true; farewell == nil || g.subscription.ended {
+	if g.subscription.parted = true; farewell == nil || g.subscription.ended && len(farewell.Others) == 0 {
 		return nil
 	}
 	owed := g.config.Farewells.hold(g.channel())
 	farewell.Heir, farewell.Known = cmp.Or(farewell.Heir, owed.Heir), farewell.Known || owed.Known
 	farewell.SweptAt = cmp.Or(farewell.SweptAt, owed.SweptAt)
 	g.config.Farewells.add(*farewell)
+	for _, other := range farewell.Others {
+		g.config.Farewells.add(other)
+	}
 	return farewell
 }
 
@@ -252,7 +265,7 @@ func (g *Guest) offerSubscription() {
 	if s.sweeping {
 		rider.Sweep = math.MaxUint64
 	}
-	if stored.Pending && !told.Earlier.Live() { // otherwise its app may be owed a push of those
+	if stored.Pending && (!told.Earlier.Live() || s.newFleet) { // otherwise its app may be owed a push of those
 		rider.Known = g.member.Visitor().Known()
 	}
 	e := visit.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner(), rider)
