@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Bob reinstalls his app, keeps his key, joins again and subscribes with an empty endpoint. Right (P6): no push comes.
-With `leave` he leaves instead. With `control` he keeps his folder."""
+"""Bob reinstalls his app, keeps his key, joins again and subscribes with an empty endpoint. Then he calls UnsubscribeAll.
+Right (docs/visits.md): the first call spares the old endpoint, which may be a second device's, and after the second no push comes.
+With `leave` he also leaves after the second call. With `control` he keeps his folder, so that the first call is enough."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -27,8 +28,13 @@ def case(net):
     gateway.subscribe(bob, "a"), sleep(2), bob.kill()
     CONTROL or shutil.rmtree(bob.dir)
     bob.start().join(ann).ok("POST", "/sync?by=keepers")
-    bob.ok("DELETE", "") if "leave" in sys.argv else bob.ok("PUT", "/subscription", {"endpoint": ""})
+    bob.ok("PUT", "/subscription", {"endpoint": ""}), sleep(3), bob.ok("POST", "/v1/node/sleep")
+    spared = pushes("a")
+    bob.ok("POST", "/v1/node/wake"), bob.ok("PUT", "/subscription", {"endpoint": "", "all_devices": True})
+    if "leave" in sys.argv:
+        bob.ok("DELETE", "")
     sleep(3), bob.ok("POST", "/v1/node/sleep")
-    return (n := pushes("a")) == 0, f"the old endpoint got {n} pushes"
+    ended = pushes("a")
+    return (spared == 0) == CONTROL and ended == 0, f"the old endpoint got {spared} pushes after an empty endpoint, and {ended} after UnsubscribeAll"
 
 launch(case)

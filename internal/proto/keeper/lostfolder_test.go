@@ -3,18 +3,26 @@ package keeper_test
 import (
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/unmet"
 )
 
 // Keepers cannot tell a reinstalled app from a second device, whose calls must not end the first one's pushes.
-func TestANewFolderEndsTheSubscriptionOfALostOne(t *testing.T) {
-	for name, end := range map[string]func(member){"left": member.quit, "set an empty endpoint": func(m member) { must(0, m.subscribe("")) }} {
+// So only UnsubscribeAll ends those of a lost folder.
+func TestOnlyUnsubscribeAllEndsTheSubscriptionOfALostFolder(t *testing.T) {
+	for name, c := range map[string]struct {
+		call  func(member)
+		posts int
+	}{
+		"left":                           {member.quit, 1},
+		"set an empty endpoint":          {func(m member) { must(0, m.subscribe("")) }, 1},
+		"called UnsubscribeAll":          {func(m member) { must(0, m.unsubscribeAll()) }, 0},
+		"called UnsubscribeAll and left": {func(m member) { must(0, m.unsubscribeAll()); m.quit() }, 0},
+	} {
 		w := newPushWorld(t)
 		w.bob.phone.Node = nil
-		end(w.tablet())
+		c.call(w.tablet())
 		w.ann.keep("news")
-		w.run(5 * time.Second)
-		unmet.Bound(t, w.posts == 0, "after a reinstalled app has %s, its old endpoint gets %d pushes, want none", name, w.posts)
+		if w.run(5 * time.Second); w.posts != c.posts {
+			t.Errorf("after a reinstalled app has %s, its old endpoint gets %d pushes, want %d", name, w.posts, c.posts)
+		}
 	}
 }
