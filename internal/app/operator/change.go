@@ -191,6 +191,8 @@ func Describe(s *seat.Status) string {
 		return fmt.Sprintf("mending %d channels", s.Broken)
 	case s.Unconfirmed:
 		return "waiting for another keeper to confirm its list"
+	case s.PushesResuming > 0:
+		return fmt.Sprintf("asking its siblings how far %d channels were pushed", s.PushesResuming)
 	case s.Seats == 0:
 		return "without seats"
 	case s.PushError != "":

@@ -27,6 +27,8 @@ func (p pushed) End() uint64         { return p.config.Store.End().Index }
 func (p pushed) Heads() []wire.ID    { return p.config.Store.DurableHeads() }
 func (p pushed) Had(id wire.ID) bool { return p.config.Store.Had(id) }
 
+func (p pushed) Get(id wire.ID) *wire.Bundle { return p.config.Store.Get(id) }
+
 func (p pushed) Index(id wire.ID) uint64 {
 	e, _ := p.config.Store.Entry(id) // one that cannot be read has no place
 	return e.Position.Index

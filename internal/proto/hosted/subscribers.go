@@ -1,6 +1,7 @@
 package hosted
 
 import (
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/push"
@@ -12,6 +13,11 @@ func (c *Channel) Bytes() int64 {
 		return 0
 	}
 	return c.pusher.Bytes()
+}
+
+// ResumingPushes is [push.Pusher.Resuming].
+func (c *Channel) ResumingPushes(now mono.Time) bool {
+	return c.pusher != nil && c.pusher.Resuming(now)
 }
 
 func (s shelf) Subscribe(device wire.Key, subscription []byte, done func(push.Answer)) {

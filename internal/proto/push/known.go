@@ -14,20 +14,22 @@ import (
 const (
 	// MaxKnown is how many heads it may name.
 	MaxKnown = 8
-	// A push waits for up to knownWait after the subscription, and is looked at every knownCheck.
+	// A push waits for up to knownWait after the subscription or the last growth of the log, and is looked at every knownCheck.
 	knownWait, knownCheck = 20 * time.Second, 250 * time.Millisecond
 )
 
 // known is what a device had when it subscribed.
 type known struct {
 	heads []wire.ID // ascending
+	// A push waits until that time, which was set when the log ended at end.
 	until mono.Time
+	end   uint64
 }
 
 // learnKnown takes the heads of a row's first subscription. Later words name none.
 func (row *subscriber) learnKnown(now mono.Time, heads []wire.ID) {
 	if len(heads) > 0 && !slices.Equal(heads, row.known.heads) {
-		row.known = known{heads, now.Add(knownWait)}
+		row.known = known{heads: heads, until: now.Add(knownWait)}
 	}
 }
 
@@ -51,9 +53,12 @@ func (p *Pusher) takeKnown(now mono.Time, of word, encoded []byte) {
 // holdsBack reports whether a subscriber may have a notice's message. It has then been put back, or owed nothing.
 func (p *Pusher) holdsBack(now mono.Time, row *subscriber, n *notice) bool {
 	heads := row.known.heads
+	if end := p.channel.End(); end > row.known.end { // history may still be arriving
+		row.known.until, row.known.end = now.Add(knownWait), end
+	}
 	switch {
 	case len(heads) == 0 || n.Message.ID.Height > heads[len(heads)-1].Height:
-	case !slices.ContainsFunc(p.channel.Heads(), func(id wire.ID) bool { return !slices.Contains(heads, id) }):
+	case p.hasAll(heads):
 		row.settle(p.channel.End())
 		p.finish(row)
 		return true

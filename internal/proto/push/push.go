@@ -102,6 +102,8 @@ type Channel interface {
 	End() uint64
 	Heads() []wire.ID
 	Had(id wire.ID) bool
+	// Get returns a bundle of the log, or a message as a solo bundle, or nil.
+	Get(id wire.ID) *wire.Bundle
 	// Index returns a message's place in the log, or 0.
 	Index(id wire.ID) uint64
 	// Newest returns the last message between two ends of the log that an app would show, and then the last by another author.
@@ -134,7 +136,8 @@ type Pusher struct {
 	table   table
 	due     mono.Time
 	// idle is true on a keeper that has no gateway for now.
-	idle bool
+	idle     bool
+	compared comparison
 
 	saving
 	conferring
@@ -148,6 +151,9 @@ type Pusher struct {
 func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher {
 	p := &Pusher{channel: channel, sender: sender, table: tableOf(inForce(rows)), due: now, saving: saving{filed: -1}}
 	p.startedAt, p.sweptAt, p.laggingSince, p.outAt = now, mono.LongAgo, mono.Never, mono.Never
+	for i := range p.siblings {
+		p.siblings[i].askedAt = mono.LongAgo // a process's clock starts at zero
+	}
 	p.startEnd = channel.End()
 	p.newAfter, p.seen, p.newAt = p.startEnd, p.startEnd, now
 	return p

@@ -32,6 +32,8 @@ type Status struct {
 	Unfilled int `json:"unfilled"`
 	// Behind counts the channels in which it lacks what some sibling has, for the sibling with the most.
 	Behind int `json:"behind"`
+	// PushesResuming counts the channels for which it has yet to learn, since its start, how far they were pushed.
+	PushesResuming int `json:"pushes_resuming,omitempty"`
 	// Silent holds the keys of the keepers that it has not heard for 5 s.
 	Silent []string `json:"silent"`
 	Losses []Loss   `json:"losses"`
