@@ -90,7 +90,7 @@ func (k *Keeper) answerOffer(from wire.Key, body []byte) []byte {
 	if refusal == fleet.NoTicket {
 		ticket, err := fleet.ParseTicket(o.ticket)
 		if err == nil {
-			k.AdmitTicket(ticket) // the caller's next walk finds the channel open
+			_ = k.AdmitTicket(ticket) // the caller's next walk finds the channel open
 		}
 	}
 	if refusal != 0 || view == (fleet.View{}) || c.Guard() == nil {
