@@ -51,6 +51,13 @@ func (m *Merge) Rides(now mono.Time, messages int) bool {
 	return messages <= longestRide && !m.Rivalled(now) && !m.fetched
 }
 
+// Short reports whether a branch of so many messages rides even in a channel that is smaller than Crowd. An example is the
+// last few bundles of a carrier that was replaced. Many members never hear of such a branch, so the carrier's poll would
+// never release it, and the members that have delivered it could not get their messages packed until the carrier lost patience.
+func (m *Merge) Short(now mono.Time, messages int) bool {
+	return messages <= shortRide && !m.Rivalled(now)
+}
+
 // Remains says how many messages are still parked.
 func (m *Merge) Remains(now mono.Time, messages int) {
 	m.fetched = (m.fetched || m.Rivalled(now)) && messages > shortRide

@@ -2,7 +2,7 @@ package branch
 
 import "time"
 
-// Crowd is from how many members a branch rides, or is fetched at a set pace. Among fewer, that only delays the merge.
+// Crowd is from how many members a long branch rides, or is fetched at a set pace. Among fewer, that only delays the merge.
 const Crowd = 64
 
 // Riding.

@@ -42,6 +42,7 @@ type member struct {
 	// uplink is the same for its uplink.
 	uplink            map[*mesh.Peer]float64
 	stalled, rivalled bool
+	outclassed        bool
 	outrun            *mesh.Peer
 }
 
@@ -52,6 +53,8 @@ func (m *member) Top() uint64                     { return 0 }
 func (m *member) Loss() float64                   { return m.loss }
 
 func (m *member) Pending() time.Duration { return 0 }
+
+func (m *member) Outclassed() bool { return m.outclassed }
 
 func (m *member) Stalled() bool { return m.stalled }
 
@@ -274,6 +277,16 @@ func TestCarrierMakesWayOnlyForAClearlyBetterNeighbour(t *testing.T) {
 		m.run(8 * time.Second)
 		m.follows(t, carrier, "its own round trip is 90 ms, and the neighbour's "+near.String())
 	}
+}
+
+func TestAnOutclassedCarrierNamesASuccessorAtOnce(t *testing.T) {
+	m := newMember(5000)
+	m.hear(roster(5, 5, me, 1, 2))
+	m.run(3 * time.Second)
+	m.follows(t, me, "its uplink has not shrunk yet")
+	m.outclassed = true
+	m.run(time.Second)
+	m.follows(t, 1, "its uplink is too thin for the stream")
 }
 
 func TestCarrierKeepsItsCrewWhileAnotherStreamRivalsItsOwn(t *testing.T) {

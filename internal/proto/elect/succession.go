@@ -183,3 +183,21 @@ func (e *Election) makeWay(now mono.Time) bool {
 	e.issue(now, frame.Roster{Carrier: next.Key, Copies: max(e.roster.Copies, frame.MaxCopies-1), Crew: [frame.CrewSize]netip.AddrPort{next.Addr, other}})
 	return true
 }
+
+// resign has a carrier whose uplink cannot take the stream name a successor at once. Falling silent would not do. Its standbys
+// are waiting for the bundles that its uplink has dropped, and a standby with such a gap does not take over.
+func (e *Election) resign(now mono.Time) {
+	next := e.candidate(now, nil)
+	if next == nil {
+		return
+	}
+	// A standby already has the pending messages and a carrier's links, so it goes first unless it is clearly worse.
+	for rank := 1; rank < frame.CrewSize; rank++ {
+		standby := e.mate(rank)
+		if standby != nil && !beats(e.cost(now, next), e.cost(now, standby)) {
+			next = standby
+			break
+		}
+	}
+	e.issue(now, frame.Roster{Carrier: next.Key, Copies: frame.MaxCopies, Crew: [frame.CrewSize]netip.AddrPort{next.Addr}})
+}

@@ -35,6 +35,10 @@ func (c *Channel) arrived(a *fetch.Arrival) {
 	if live {
 		c.relay(passed)
 	}
+	// In a crowd the carrier passes such a bundle on, and a member that is catching up fetches bundles that all others have.
+	if a.Asked && !b.Solo() && a.From.Key == b.Publisher && c.members < branch.Crowd && c.phase() < phaseCatchingUp {
+		c.spreader.RelievePublisher(c.now(), a.From, b.ID, passed.Holders)
+	}
 	c.arrivedCarrying(b)
 	c.syncer.Arrived(c.now(), a.Asked)
 	if a.Asked {

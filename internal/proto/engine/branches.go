@@ -85,6 +85,11 @@ func (c *Channel) holdsBranch() bool {
 	return c.graph.Oldest() != mono.Never && c.fetcher.Behind() < farBehind/4 && !c.merge.Deferring(c.now())
 }
 
+// holdsShortBranch reports whether the member has all of a late branch that is short enough to ride in a channel of any size.
+func (c *Channel) holdsShortBranch() bool {
+	return c.holdsBranch() && c.merge.Short(c.now(), c.graph.Copies())
+}
+
 // pollAuthor notes whether an author holds what the carrier keeps parked, and delivers that once nearly all do.
 func (c *Channel) pollAuthor(author elect.Route, holds bool) {
 	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never {
@@ -116,7 +121,7 @@ func (c *Channel) releaseLate(upTo mono.Time) {
 
 // load has the carrier deliver the next part of a branch, and returns its bundle b with that part as riders.
 func (c *Channel) load(b *wire.Bundle, room int) *wire.Bundle {
-	if c.graph.Oldest() == mono.Never || !c.abreast() {
+	if c.graph.Oldest() == mono.Never || !c.abreast() && !c.holdsShortBranch() {
 		return b
 	}
 	load := convoy.Load{Bundle: b}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/proto/fetch"
+	"kestrel.example/skein/internal/proto/pace"
 )
 
 // A server has many links, and a bundle's parent may be at only one of them.
@@ -33,4 +34,22 @@ func TestLastPiecesTakeOneRoundTripThoughOneNeighboursRadioIsOut(t *testing.T) {
 	if (took[0] - took[1]).Abs() > roundTrip/2 {
 		t.Errorf("it took %v or %v, by which of the two was out", took[0], took[1])
 	}
+}
+
+func TestAnOnlyHolderIsGivenTheTimeThatItAsksFor(t *testing.T) {
+	b := chain(1, 7000)[0]
+	m := newMember(t, 1, shelfOf(b))
+	m.neighbours[0].out.Waits[pace.Answer] = time.Second
+	m.need(b.ID)
+	m.until(3*roundTrip, b)
+}
+
+func TestPiecesOutlastAFreezeOfTheirSender(t *testing.T) {
+	b := chain(1, 7000)[0]
+	m := newMember(t, 1, shelfOf(b))
+	m.neighbours[0].mute = true
+	m.stripes(m.neighbours[0], b, 0, 3)
+	m.run(3 * time.Second)
+	m.neighbours[0].mute = false
+	m.until(2*time.Second, b)
 }

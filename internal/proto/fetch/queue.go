@@ -115,6 +115,7 @@ func (f *Fetcher) Decline(now mono.Time, from *mesh.Peer, decline frame.Decline)
 	if l.misses.count, l.strikes.count = 0, 0; decline.Wait > 0 {
 		if w.bytes == 0 { // the next live request is a retry, and draws on the budget
 			w.silences, w.shunned = w.silences+1, from
+			w.busy, w.freeAt = from, now.Add(min(decline.Wait, maxPatience))
 		} else {
 			l.share.source.sample(from, from.RTT()+decline.Wait, w.bytes)
 			// A longer patience also makes each lost request cost more. So it waits for a second refusal after a rest,

@@ -72,3 +72,33 @@ func TestALongQueueHoldsEachBundleOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAskerIsNotRefusedForItsOwnQueuedAnswer(t *testing.T) {
+	var out pacetest.Sender
+	out.Waits[pace.Answer] = 5 * roundTrip
+	b, asker := chain(1, 10)[0], mesh.NewPeer(0, roundTrip)
+	s := fetch.NewServer(&out, shelfOf(b), new(piece.Cutter))
+	for stamp := range frame.Stamp(2) {
+		s.Want(0, asker, frame.Want{ID: b.ID, Stamp: stamp, Most: 1, Patience: time.Second})
+		if got := frame.Kind(out.Take()[0].Data[0]); got != frame.KindAnswer {
+			t.Errorf("request %d got a frame of kind %d", stamp, got)
+		}
+	}
+}
+
+func TestANeighbourThatAskedInVainIsToldOnceWhenTheBundleComes(t *testing.T) {
+	for after, offers := range map[time.Duration]int{3 * time.Second: 1, time.Minute: 0} {
+		var out pacetest.Sender
+		b, asker, gone := chain(1, 10)[0], mesh.NewPeer(0, roundTrip), mesh.NewPeer(1, roundTrip)
+		s := fetch.NewServer(&out, shelfOf(), new(piece.Cutter))
+		for stamp, from := range []*mesh.Peer{asker, asker, gone} {
+			s.Want(0, from, frame.Want{ID: b.ID, Stamp: frame.Stamp(stamp), Most: 8, Patience: roundTrip})
+		}
+		s.Down(gone)
+		served := s.Obtained(mono.Time(after), b, nil)
+		sent := out.Take()
+		if len(served) > 0 || len(sent) != offers || offers > 0 && (sent[0].To != asker || frame.Kind(sent[0].Data[0]) != frame.KindHave) {
+			t.Errorf("after %v it sends %v, want %d offers", after, sent, offers)
+		}
+	}
+}

@@ -36,9 +36,12 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	if l.knee == 0 && rate <= floor || !again && l.mayBeStall(rate, last.Sent) {
 		return 0, false
 	}
+	if l.cut.sure && now.Sub(l.cut.at) < settling { // the count of arrivals still shows the drops from before that cut
+		floor = max(floor, min(l.limit, l.knee)/daring)
+	}
 	foreign := again && !l.cut.sure && l.surprised() && l.unmoved(run)
 	l.cut.byTrain = l.disproved(rate, last.Sent)
-	l.cut.sure = l.drops() || again && l.cut.sure || !again && now.Sub(l.cut.at) < forgetQueue
+	l.cut.sure = l.drops() || l.queued.dropped() || again && l.cut.sure || !again && now.Sub(l.cut.at) < forgetQueue
 	l.cut.at, l.cut.queue, l.cut.samples = now, run.least(), len(run)
 	l.changedAt, l.held, l.queued, l.proofs = now, false, l.queued[:0], proofs{}
 	switch {
@@ -55,8 +58,9 @@ func (l *line) cutIfCongested(now mono.Time) (backlog float64, done bool) {
 	// A deep cut is more likely to be wrong, so the limit climbs back from it in larger steps.
 	l.step = firstStep * min(l.limit/rate*l.limit/rate, kneeStep/firstStep)
 	l.cut.by, l.estimate = run[0].Sent, estimate{limit: l.backoff() * rate, proven: knee, knee: knee}
-	backlog = rate*(last.Queue-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
-	return min(max(backlog, 0), daring*rate*last.Queue.Seconds()), true
+	wait := run.lastWait(rate)
+	backlog = rate*(wait-now.Sub(last.Sent)).Seconds() + float64(l.bytes-last.after)
+	return min(max(backlog, 0), daring*rate*wait.Seconds()), true
 }
 
 // disown takes back the cuts for a delay that sending less does not shorten. All stamps so far have that delay in them.
@@ -66,9 +70,9 @@ func (l *line) disown(now mono.Time, before estimate) {
 }
 
 // mayBeStall reports whether a queue is too young to tell from a radio's stall: it formed while we sent well under the
-// proven rate.
+// proven rate, and has dropped nothing.
 func (l *line) mayBeStall(rate float64, lastSent mono.Time) bool {
-	return !l.disproved(rate, lastSent) && rate*daring < l.proven && lastSent.Sub(l.queued[0].Sent) < lasting
+	return !l.drops() && !l.disproved(rate, lastSent) && rate*daring < l.proven && lastSent.Sub(l.queued[0].Sent) < lasting
 }
 
 // disproved reports whether a train has shown a far slower line. It was sent to test the proof, so it is believed at once.

@@ -143,6 +143,10 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 	if rate >= roomy && l.proven < roomy { // this proof would lift the allowance, so it must hold whatever the jitter hid
 		rate = before.explain(l.cut.at, s.Queue+l.jitter.spread())
 	}
+	// A shaper saves up a burst during the pause after a cut. On a path all samples would show that burst's rate.
+	if l.witnesses == 1 && now.Sub(l.cut.at) < forgetQueue {
+		rate = min(rate, before.explain(l.cut.at, s.Queue+uplinkTarget))
+	}
 	l.observe(now, s)
 	switch {
 	case s.Sent <= l.cut.at:
@@ -154,7 +158,7 @@ func (l *line) echoed(now mono.Time, p *mesh.Peer, s link.Sample) (backlog float
 		l.queued = slices.DeleteFunc(l.queued, func(old sample) bool { return old.Sent <= s.Sent })
 	case s.Sent > l.clearAt:
 		busy := before.explain(max(l.cut.at, l.clearAt.Add(-4*l.tolerated())), s.Queue)
-		l.queued.add(sample{s, p.Addr, busy, before.sent()})
+		l.queued.add(sample{s, p.Addr, busy, before.sent(), l.drops()})
 		if backlog, changed = l.cutIfCongested(now); changed {
 			return backlog, true
 		}

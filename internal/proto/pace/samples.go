@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -15,6 +16,8 @@ type sample struct {
 	// rate is the delivery rate that it shows, and after the odometer's count once it had been sent.
 	rate  float64
 	after uint32
+	// dropping is true if the line was losing clearly more packets than usual when this sample came.
+	dropping bool
 }
 
 // samples is a run of samples that all waited, in the order in which they were sent.
@@ -65,7 +68,20 @@ func (run samples) seenBy(neighbours int) bool {
 func (run samples) readTogether() bool {
 	first, last := run[0], run[len(run)-1]
 	apart := last.Sent.Sub(first.Sent)
-	return apart >= uplinkTarget && !run.seenBy(2) && (apart+last.Queue-first.Queue).Abs() < apart/8
+	return apart >= grain && !run.seenBy(2) && (apart+last.Queue-first.Queue).Abs() < apart/8
+}
+
+// lastWait returns the last stamp's wait, as far as a queue that drains at that rate can have grown since the stamp before.
+// Beyond that it has waited for a neighbour that was frozen.
+func (run samples) lastWait(rate float64) time.Duration {
+	before, last := run[len(run)-2], run[len(run)-1]
+	return min(last.Queue, 2*before.Queue+mono.Seconds(float64(max(0, int32(last.after-before.after)))/rate))
+}
+
+// dropped reports whether the queue has overflowed at any time during the run. A full queue drops only while the sender bursts,
+// so the latest samples alone may not show it.
+func (run samples) dropped() bool {
+	return slices.ContainsFunc(run, func(s sample) bool { return s.dropping })
 }
 
 func (run samples) least() time.Duration {
