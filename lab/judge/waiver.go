@@ -21,6 +21,9 @@ const (
 	Withheld
 	// Needless is Before for history that was reported as a gap, though a connected member could have shown it to be history.
 	Needless
+	// Refillable means that the node gave them up by itself, and at the end has long had a neighbour or keepers that hold them.
+	// They are owed again, although they were Unheld when they were reported.
+	Refillable
 
 	// The rest name no messages, since the driver cannot tell which are meant.
 
@@ -37,7 +40,7 @@ const inEndedLife Grounds = 1 << 4
 
 // String is for traces.
 func (g Grounds) String() string {
-	return [...]string{"before", "unheld", "withheld", "needless", "began", "gap", "trimmed"}[g]
+	return [...]string{"before", "unheld", "withheld", "needless", "refillable", "began", "gap", "trimmed"}[g]
 }
 
 // waiver is a record of messages that an app may not get: those from Seq first on, count in all.
@@ -56,13 +59,15 @@ type waived struct {
 	// unread holds those of free that are only there because of trimmed, which covers at most allowance.
 	unread    set
 	allowance int
+	// refillable holds those that are owed again.
+	refillable set
 }
 
 // waive sets the worker's waived to that of a life.
 func (w *worker) waive(t *thread, index int) {
 	c, v, l := w.ledgers[t.channel], &w.waived, &t.lives[index]
 	v.all, v.free, v.unread = v.all.empty(t.messages), v.free.empty(t.messages), v.unread.empty(t.messages)
-	v.allowance = 0
+	v.allowance, v.refillable = 0, v.refillable.empty(t.messages)
 	if len(l.waivers) == 0 {
 		return
 	}
@@ -104,6 +109,7 @@ func (w *worker) waive(t *thread, index int) {
 		}
 	}
 	for i := range v.unread {
+		v.free[i] &^= v.refillable[i]
 		v.unread[i] &^= v.free[i]
 		v.free[i] |= v.unread[i]
 	}
@@ -113,6 +119,8 @@ func (v *waived) add(rank uint32, grounds Grounds) {
 	v.all.add(rank)
 	switch grounds {
 	case Withheld: // it breaks no order, but is still owed
+	case Refillable:
+		v.refillable.add(rank)
 	case trimmed:
 		v.unread.add(rank)
 	default:
@@ -157,6 +165,8 @@ func (w *worker) countAbsent(t *thread) {
 				v.allowance--
 			}
 			continue
+		case v.refillable.has(rank):
+			why = ", which it gave up by itself and never fetched back from a neighbour or keepers that hold it"
 		case v.all.has(rank):
 			why = ", which it gave up while a connected member held it"
 		}

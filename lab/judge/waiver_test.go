@@ -42,6 +42,10 @@ func TestShortMemories(t *testing.T) {
 			s.get(6, 2, cat)
 		}},
 		"a report of what nobody holds": {skipped: 3, play: func(s *stage) { waive(s, judge.Unheld, 0, 1, 2) }},
+		"a gap that is never refilled": {skipped: 1, want: report.Promises{Lost: 2}, play: func(s *stage) {
+			waive(s, judge.Unheld, 0, 1, 2)
+			waive(s, judge.Refillable, 1, 2)
+		}},
 		"a report of what a connected member holds": {want: report.Promises{Lost: 2}, play: func(s *stage) {
 			waive(s, judge.Withheld, 0, 1)
 			s.get(6, 2, cat)

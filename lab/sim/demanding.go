@@ -80,6 +80,7 @@ func (c *chaos) considerGivingUp(s *seat) {
 		if !held && !m.frozen {
 			m.clock = max(m.clock, m.world.now)
 			m.stepAt, s.formerly = m.clock, nil
+			s.noteDeclined(missing)
 			if err := s.channel.GiveUp(m.mono()); err != nil && !m.crashed {
 				m.run.complain(m.host, "give up", err)
 			}
