@@ -173,3 +173,21 @@ func TestMoreGapsThanAStatusListsAreAllRefilled(t *testing.T) {
 	ann.restart()
 	dan.hears(5*time.Minute, lines...)
 }
+
+// Cay lacks the lines when she links to Dan, and gets them an hour later from Ann, whom Dan cannot reach.
+func TestAGapIsRefilledFromANeighbourThatGetsItLater(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	people := s.gather(4)
+	ann, ben, cay, dan := people[0], people[1], people[2], people[3]
+	dan.retain(100<<20, 0)
+	s.wait(time.Minute)
+	cay.kill()
+	_, lines := pastAStream(s, []*person{ann, ben}, 2, 20*time.Second, dan)
+	cay.restart()
+	s.wait(time.Hour)
+	s.keepApart(ann.index, dan.index)
+	ann.restart()
+	cay.hears(15*time.Minute, lines...)
+	dan.hears(15*time.Minute, lines...)
+}

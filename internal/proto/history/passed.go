@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 // Once it has got one it tells the others, who may have given up the same.
 
 const (
-	// firstAsk is the first pause between two such questions to all. They end when it has doubled to rarestSearch, but for a keeper's.
+	// firstAsk is the first pause between two such questions to all. It doubles up to rarestSearch. The questions never
+	// end while a gap is wanted, since a neighbour that lacks the message may get it from a member that this one cannot reach.
 	firstAsk = 2 * time.Second
 	// A neighbour gets askBatch questions every askEvery, and each up to askTries times, until it has answered that it lacks the ID.
 	askBatch, askEvery, askTries = 16, time.Second, 8
@@ -51,7 +53,17 @@ func (h *History) beginAsking(now mono.Time) { h.askAt, h.askPause = now.Add(fir
 
 func (h *History) askAll(now mono.Time) {
 	h.askAt, h.askPause = mono.Never, min(2*h.askPause, rarestSearch)
-	if h.askForPassed(now, h.member.Peers()...) && (h.askPause < rarestSearch || h.member.Keeps()) {
+	wanted := h.askForPassed(now, h.member.Peers()...)
+	if wanted && len(h.member.Peers()) > 0 {
+		h.askAt = now.Add(h.askPause)
+	}
+}
+
+// askNewNeighbour also resumes the questions to all, which end at a restart and while the member has no neighbour.
+func (h *History) askNewNeighbour(now mono.Time, p *mesh.Peer) {
+	wanted := h.askForPassed(now, p)
+	if wanted && h.askAt == mono.Never {
+		h.askPause = cmp.Or(h.askPause, rarestSearch)
 		h.askAt = now.Add(h.askPause)
 	}
 }
