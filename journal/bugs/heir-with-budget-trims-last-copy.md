@@ -12,4 +12,8 @@
   An heir now names its equal share and its whole budget, and neither may be less than the leaver's. The room for the log to grow is asked on top, and no longer in their place.
   `TestAnHeirHasNoSmallerBudgetOrShareThanItsLeaver` was seen to fail before.
 - **Its cost.** Frame 200 and feature bit 4. While a member is away, a leaver waits if all its neighbours have its budget and more channels.
-  In a crowd that wait would never end, so there the same budget is enough, with room for the log to grow.
+- **In a crowd** the same budget was at first enough, with room for the log to grow, since the wait might never end. An heir with a tenth of the leaver's share then passed, and could trim a last copy
+  at 10 MB that the leaver would have kept up to 100 MB. Now the share must be no smaller there either. `TestAnHeirInACrowdWithTheSameBudgetAndMoreChannels` was seen to fail before.
+  The cost, by the code: in a crowd where all have one budget, a leaver with few channels waits until it meets a member with as few.
+- **What cannot be promised.** Beyond its equal share, a channel's room depends on how full the node's other channels will be, which nobody knows. An heir whose other channels fill up can trim what the leaver
+  would have had spare room for. To rule that out, the heir's least would have to reach the leaver's most, which was the third version.

@@ -18,13 +18,11 @@ func (d *Disk) Limits(own frame.Limits, channels int) frame.Limits {
 	return frame.Limits{Bytes: under(d.limit / int64(max(1, channels))), Ceiling: under(d.limit), Age: own.Age}
 }
 
-// Demand returns what a leaver with those limits asks of its heir. In a crowd nothing but an heir ends the wait, so there
-// the lesser of the share and the room to grow will do.
+// Demand returns what a leaver with those limits asks of its heir. That is never less than its own limits. In a crowd nothing
+// but an heir ends the wait, so there it asks for no further room, and a member with the same limits will do.
 func Demand(own frame.Limits, logBytes int64, crowd bool) frame.Limits {
-	if room := min(own.Ceiling, max(leastRoom, growth*logBytes)); crowd {
-		own.Bytes = min(own.Bytes, room)
-	} else {
-		own.Bytes = max(own.Bytes, room)
+	if !crowd {
+		own.Bytes = max(own.Bytes, min(own.Ceiling, max(leastRoom, growth*logBytes)))
 	}
 	return own
 }
