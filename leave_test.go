@@ -1,6 +1,7 @@
 package skein_test
 
 import (
+	"path"
 	"testing"
 
 	"kestrel.example/skein"
@@ -29,4 +30,37 @@ func TestLeaveOnAFullDiskEitherDeletesOrChangesNothing(t *testing.T) {
 	if len(node.Channels())+len(node.Status().Leaving) > 0 {
 		t.Fatal("the channel is still there")
 	}
+}
+
+// slowDeletion is a disk on which the step that marks a channel as left waits until resume is closed.
+type slowDeletion struct {
+	*memdisk.Disk
+	begun, resume chan struct{}
+}
+
+func (d slowDeletion) Rename(from, to string) error {
+	if path.Ext(to) == ".leaving" {
+		close(d.begun)
+		<-d.resume
+	}
+	return d.Disk.Rename(from, to)
+}
+
+// An app may stop its node once the list is empty, and take the copy for deleted.
+func TestAChannelIsListedAsLeavingUntilItsFilesAreDeleted(t *testing.T) {
+	t.Parallel()
+	ann, disk := Found(t), slowDeletion{memdisk.New(), make(chan struct{}), make(chan struct{})}
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: disk}))
+	channel := Must(node.Join(ann.Invite()))
+	Check(channel.WaitConfirmed(Context(t), Must(channel.Send(Context(t), "", []byte("hello")))))
+	left := make(chan error, 1)
+	go func() { left <- channel.Leave() }()
+	<-disk.begun
+	leaving := node.Status().Leaving
+	close(disk.resume)
+	if len(leaving) != 1 || leaving[0].ID != channel.ID() {
+		t.Errorf("while its files are whole, the node lists %+v", leaving)
+	}
+	Check(<-left)
+	Eventually(t, "the end of the departure", func() bool { return len(node.Status().Leaving) == 0 })
 }

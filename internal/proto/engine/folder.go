@@ -58,6 +58,9 @@ func (n *Node) Device() folder.DeviceName { return n.folder.Device() }
 // SetAside returns the channels that could not be opened.
 func (n *Node) SetAside() []Aside { return n.folder.SetAside() }
 
+// Deleting returns the channels that are closed, and whose files are being deleted.
+func (n *Node) Deleting() []housekeeping.Deletion { return n.folder.Deleting() }
+
 // StoredSettings returns the settings of a channel that the node is in or has set aside. They are zero for any other,
 // and if damage has destroyed them. It fails if they cannot be read just now.
 func (n *Node) StoredSettings(id wire.ChannelID) (Settings, error) {

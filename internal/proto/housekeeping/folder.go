@@ -36,6 +36,8 @@ type Folder struct {
 	config Config
 	device folder.Device
 	aside  []Aside
+	// deleting holds the closed channels whose files are not deleted yet.
+	deleting []Deletion
 	// joins wait to share a commit.
 	joins []func() *commits.Task
 	// line is the data of that file, from which it can be written anew.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
@@ -80,10 +81,20 @@ func (f *Folder) planJoins() *commits.Task {
 	}}
 }
 
+// Deletion is a channel that is closed, and whose files are still on disk.
+type Deletion struct {
+	Channel wire.ChannelID
+	Name    string
+}
+
+// Deleting returns the channels whose task of Delete has not finished. The caller must not change the slice.
+func (f *Folder) Deleting() []Deletion { return f.deleting }
+
 // Delete returns the task that deletes a closed channel's files, but for what former returns. If it cannot even mark them
 // as left, they are whole, and the channel is set aside. After any later failure the next start, join or deletion does the rest.
 func (f *Folder) Delete(id wire.ChannelID, name string, former func() (folder.Former, error), done func(error)) *commits.Task {
 	leftAt, whole := f.config.Store.Wall().UnixMilli(), true
+	f.deleting = append(f.deleting, Deletion{id, name})
 	run := func() error {
 		keep, err := former()
 		if err == nil {
@@ -93,6 +104,7 @@ func (f *Folder) Delete(id wire.ChannelID, name string, former func() (folder.Fo
 		return err
 	}
 	return &commits.Task{Run: run, Finish: func(err error) {
+		f.deleting = slices.DeleteFunc(f.deleting, func(d Deletion) bool { return d.Channel == id })
 		f.clearAside(id)
 		f.config.Budget.LimitLeft(id)
 		if whole && err != nil {
