@@ -25,6 +25,55 @@ The stretches then [spread to the neighbours](bugs/refill-spreads-to-neighbours.
 
 The same change [reached the members that were left out](bugs/refill-left-members-out.md).
 
+## One rule, and a stored reason
+
+A model that tested aa13b6f9 found five more bugs here, after the four rounds above. Three had one cause: no part knew why a gap had been given up, so each guessed from the member's present settings.
+
+| Part | Its own condition | What went wrong |
+| --- | --- | --- |
+| Giving up | A limit, a budget that has trimmed, a first catch-up, a start or `GiveUpAfter` | |
+| Asking again | A limit or a start, as of now | [Gaps under a budget, a lifted limit or `GiveUpAfter` were never refilled](bugs/automatic-gap-never-refilled.md) |
+| Taking an arrival | The same, and room | |
+| Answering a leaver or an author | Every gap is wanted | [One photo was uploaded for ever](bugs/leaver-uploads-gap-without-room.md) |
+| Linking on a visit | Only gaps that never spread | [A brief waker never asked members](bugs/visits-never-refill.md) |
+
+| Option | Outcome |
+| --- | --- |
+| Five narrow patches, one for each find | Each made its case pass once (real, by the tester). They left the lifted limit and `GiveUpAfter`, long messages, and queries. By the code, one also told a leaver that an unspread message was unwanted, although the member would have taken it. |
+| Ask for every gap, with no reason | Not built again. It breaks the released rule that the app's own `GiveUp` of history is final. |
+| Take an unconfirmed message even without room | Not built. Each such message makes the next one a gap, so a whole outbox would push out the newest lines again. |
+| **Store the reason, and have `Horizon.Wants` answer for every part** | The five cases pass, with their variants (real, one run each). |
+
+Only the two rarer reasons take an entry in the file. So a gap with no entry is automatic, which is also the safe reading of an older folder: it may fetch history that the app had declined, and loses nothing.
+The ancestors of a gap have no entry of their own until a stretch ends at them. They count as wanted if they are lower than some automatic gap.
+
+Putting the conditions side by side showed four more faults:
+
+- The asking went by the list of the latest 256 gaps, which is meant for the status. With 600 later gaps, one that a neighbour could fill was never asked for (simulated). It now goes by all that the store remembers.
+- A keeper refused to fetch what had expired at its siblings, yet told a leaver that it wanted it (by the code).
+- A member whose limit was lifted asked only neighbours that it met afterwards (simulated). It now asks the present ones again.
+- The questions to present neighbours ended 17 minutes after a give-up. A neighbour that got the history later, from a member out of this one's reach, was never asked again (simulated).
+  They now go on every 10 minutes, which costs two small frames for each wanted gap and neighbour.
+
+A keeper's *holes* are still a list of their own, since they say what a keeper names to its visitors.
+
+## The checkers
+
+Neither checker could see a refill that never happens. The judge excused a message for good if no connected member held it when it was given up. The recorded checkers excused any member with a limit.
+
+The judge now owes such a message again if a neighbour or two keepers hold it at the end. The simulator works that out from the lineage and the disks, and does not ask `Wants`.
+The recorded checkers excuse only a gap that does not fit into half of a byte limit.
+
+| Planted fault | Before | Now |
+| --- | --- | --- |
+| [No history is asked for](never-refills.patch), in `scenarios/refill.toml` (simulated) | Every promise held | 71 lost |
+| A phone with an age limit reports a gap that a server holds, in a record of `apps_run.py` | Missed | Caught |
+
+Without the fault, that scenario passed on 12 seeds, on 12 more with keepers and sleepers, and on 12 with power losses. Drawn seeds give byte limits of at most 500 KB, which never have room for a refill.
+
 ## What is left
 
 Skipping still passes for trimming, so the history is given up first and comes late. A new frame could tell the two apart. But if the holders never returned, a member with a retention limit would then wait for its app.
+
+We looked at it again and left it. A member that skipped some history cannot know whether anybody still has it, so its word proves nothing either way. The choice is between late messages and a wait that only the app can end,
+and a retention limit is the app's word that it does not want that wait. The cost that remains is the part of the history that does not fit into half of a byte limit.

@@ -6,4 +6,4 @@
 - **Fix.** It is asked for all the 256 listed gaps that never spread, 16 a second, each until it says that it lacks the message, and eight times at most.
 - **Test.** `TestAllThatWasGivenUpComesFromAHolderThatReturnsMuchLater` fails without the fix.
 - **Cost.** Two small frames for each such gap and each new link.
-- **Left.** Gaps that are older than the last 256 are not asked for.
+- **Later.** Gaps that were older than the last 256 were not asked for. [Now they are](../refilling-gaps.md#one-rule-and-a-stored-reason).

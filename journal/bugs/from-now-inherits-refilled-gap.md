@@ -1,0 +1,8 @@
+# A member from now silently lacked messages that its first neighbour had refilled
+
+- **Found by** a model acting as tester, at aa13b6f9 (`cases/bugs/from_now_inherits_refilled_gap.py`).
+- **How it showed** (real, 6 of 6 runs). Eve joined from now while offline. An author who was behind then wrote 20 lines. Dan gave them up, got them back, and was Eve's first contact. She lacked 18, with no gap, and her `Sync` succeeded.
+- **Cause.** Dan vouched that his history was older than her join once his gaps were filled. But he still lent her the cut that he had borrowed for those gaps, and that covers the lines.
+- **Fix.** Any gap under his floor counts, filled or not, and also if it is no longer among the 256 that a status lists.
+- **Test.** Seen to fail before: `TestAMemberFromNowInheritsNoRefilledGap`.
+- **Cost.** A newcomer that finds no other source gets older messages: 63 in the case (real).

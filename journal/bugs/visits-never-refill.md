@@ -1,0 +1,10 @@
+# Brief wakers never got a gap back on a thin line, or if the keepers lacked it
+
+- **Found by** a model acting as tester, at aa13b6f9 (`cases/bugs/thin_visitor_never_refills_gap.py`, `visitor_never_asks_members_for_gap.py`).
+- **How it showed** (real). At 200 kbit/s, twelve wakes downloaded 1 MB and brought none of 19 messages of 10 KB. Another phone linked in none of 16 wakes, although only a member held its 40 lines.
+- **Cause.** A look asked for a page of 64 KB or more, and cancelled it after 2 s. And only gaps that had never spread counted as a reason to link.
+- **Fix.** Pages begin at 6 KB and grow while they come quickly. A long bundle comes in parts, which are stored. The refill goes on after its look has ended. What two keepers lack is a reason to link.
+- **Tried first** (real, by the tester). Two ancestors in a page instead of seven passed the case, but cannot help a single message that takes longer than a wake.
+- **Result** (real, one run each). The 19 messages came in 5 wakes and 552 KB. With 60 KB each at 400 kbit/s they took 12 wakes, as many as a plain catch-up of them. The 40 lines came in the first wake.
+- **Tests.** Seen to fail before: the four in `internal/proto/visit/refill_test.go`.
+- **Cost,** by the code. With a gap that the keepers lack, a `Sync` takes two more round trips instead of one. If they are busy, the phone waits for its next look and does not link.
