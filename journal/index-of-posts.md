@@ -4,7 +4,7 @@
 it had no bound, it forgot trimmed posts at a restart, and it passed over a damaged record as if that held no post.
 An ID is cheap to find because it starts with its height. A post has none, and the busiest channel fills about 690 segments a day.
 
-**The design.** Each index and each file of trimmed IDs has a sorted array of posts. A read searches the segments from 8,192 heights below its entry upwards.
+**The design.** Each index and each file of trimmed IDs has a sorted array of posts. At first a read searched the segments from 8,192 heights below its entry upwards, and the figures in the next section are of that design. It now [covers the whole log](#the-whole-log).
 The last segment has a hash table, which the first search makes. The map lives on as the model test's twin: `TestRepeatsAgainstTwin` compares every entry across crashes, failed syncs, rot and trimming.
 
 ## What a read costs
@@ -54,3 +54,39 @@ That took four channels to 3.0 MB under a disk budget of 2 MB (`keys_exceed_disk
 
 A map from post to record would take over 30 bytes a message in each member. The posts are instead in `wire.Contents`, which simulated members share, and the table holds 4-byte slots that point there.
 That is for the simulation of 20,000 members. We reckoned it, and did not build the other.
+
+## The whole log
+
+**The problem.** The bounded search forgot a post after 100,000 more, which is six minutes of the busiest channel ([the bug](bugs/retry-unmarked-in-a-long-log.md)).
+Nearly every lookup is for a post that is new, so it must rule out the whole log. With bounded memory that takes at least one read from disk.
+
+| Option | Verdict |
+| --- | --- |
+| Search every segment's index | The old code did that for a very low message: 6-8 ms each at 12 million messages (real). |
+| A filter of all posts in memory | Not built. At 2 bytes a post it grows by 52 MB a day of the peak. |
+| One hash table on disk, updated in place | Not built. It would need one read, but each sealed segment would dirty 37,000 random pages, many times the segment's size. |
+| Sorted tables of whole posts, as for keys | Not built. They are over twice as large, and a search needs several reads or fences in memory. |
+| The author says that a try is its first | Not built. An author that has forgotten a key cannot know, and earlier releases do not say. |
+| **Immutable hash tables, merged as in an LSM tree** | Chosen. A row is 5 bytes of a salted hash and 3 of a segment's number. The hash gives the page, so a lookup is one read of each table, with nothing in memory. |
+
+A table only names segments, and their own indexes decide. So a short hash, a lost table or a bad page costs time and never changes an answer.
+Merges run in steps of 32,768 rows beside a commit's sync, so no send waits for a whole merge. Keepers build the tables too, since they do not push a repeat.
+
+Real: `BenchmarkRepeat` with keyed messages, old and new in turn, three runs each, on one core of a busy machine with a warm page cache. The figures are µs a message, least to greatest.
+
+| Messages in the log | Append, before | After | Live read, before | After | History, before | After | Lowest, before | After |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 120,000 | 6.4-7.1 | 6.5-7.5 | 0.8-1.2 | 1.3-1.4 | 4.0-4.4 | 3.3-3.7 | 0.8-1.1 | 1.3-1.6 |
+| 1,200,000 | 6.5-7.2 | 7.2-7.5 | 0.6-0.7 | 2.4-2.9 | 3.6-4.3 | 3.1-3.9 | 7.6-12.9 | 2.2-2.8 |
+| 12,000,000 | 6.3-7.0 | 7.8-14.1 | 0.6-0.9 | 2.1-2.7 | 3.9-5.1 | 3.0-3.6 | 6,300-8,300 | 1.8-2.6 |
+
+An append includes its share of syncs, sealing and merges. The run of 14.1 had other programs on its core, and the others gave 7.8 and 8.5.
+A live read costs about 2 µs more, which is 0.06% of a core at 300 messages a second. History became cheaper, which we had not expected. A table that lists a post once in the entry's
+own segment shows that the segment has no other try, so the reader no longer opens that index. We did not measure that shortcut by itself.
+
+The tables take 10 bytes a keyed message. The first start of a folder that has none took 0.4-0.45 s at 1.2 million messages, and 8.3-9.6 s at 12 million.
+
+**Not measured.** A cold page cache, in which each table costs a real read under the node's mutex. Nor the wait from send to app on real nodes with so long a log.
+
+**A mistake that we caught by reading.** At first any failed read of a table dropped it, and any failed read of a segment's index marked that segment as one that every lookup must search.
+A disk that fails for a moment would then have made all later reads slow for good. Only a bad checksum or a missing file has those effects now.

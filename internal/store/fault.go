@@ -79,7 +79,7 @@ func probe(fsys disk.FS, name string) error {
 
 // Bytes returns about how much of the disk the store takes.
 func (s *Store) Bytes() int64 {
-	return s.LogBytes() + s.outbox.Log.Size + s.outbox.Spare.Size + s.keyTables.Bytes() + s.PastBytes()
+	return s.LogBytes() + s.outbox.Log.Size + s.outbox.Spare.Size + s.keyTables.Bytes() + s.posts.bytes() + s.PastBytes()
 }
 
 // PastBytes returns the part of Bytes that describes what was trimmed.

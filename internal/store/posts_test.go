@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
@@ -102,9 +103,7 @@ func TestRepeatIsFoundAmongTheLastPostsHoweverLow(t *testing.T) {
 	p.fill(past.ReachedPosts/50 - 1)
 	p.expect(p.post(1), true)
 	p.fill(past.ReachedPosts / 50)
-	e, err := p.Entry(p.post(2).ID)
-	must(t, err)
-	unmet.Bound(t, e.Repeat, "after %d further posts a retry is a repeat: %v", 2*past.ReachedPosts, e.Repeat)
+	p.expect(p.post(2), true)
 }
 
 func TestRetryOfAPostThatASmallBudgetHasForgotten(t *testing.T) {
@@ -290,17 +289,17 @@ func TestFailedReadOfPostsIsNoAnswer(t *testing.T) {
 }
 
 // BenchmarkRepeat reads messages with and without tags from the real disk, in the page cache. A live reader takes each bundle
-// as it comes, and one of history starts at the front. The lowest message is the worst case, since it searches every segment.
+// as it comes, and one of history starts at the front. The lowest message has a height under all the others.
 func BenchmarkRepeat(b *testing.B) {
 	const perBundle = 24 // so heights rise by 25 for each 300 messages, as in the busiest channel
-	for _, messages := range []int{2400, 120_000, 1_200_000} {
+	for _, messages := range []int{2400, 120_000, 1_200_000, 12_000_000} {
 		for _, tagged := range []bool{false, true} {
 			b.Run(fmt.Sprintf("messages=%d/tagged=%v", messages, tagged), func(b *testing.B) {
 				d, err := disk.OS(b.TempDir())
 				must(b, err)
 				s, serial := open(b, d, 1), uint64(0)
 				defer d.Close()
-				defer s.Close()
+				defer func() { _ = s.Close() }()
 				next := func(deps []wire.ID) *wire.Message {
 					serial++
 					m := &wire.Message{Author: wire.Key{1}, Deps: deps, Payload: binary.BigEndian.AppendUint64(make([]byte, payloadSize-8), serial)}
@@ -329,9 +328,11 @@ func BenchmarkRepeat(b *testing.B) {
 					}
 					return entries[len(entries)-1].Position
 				}
+				began := time.Now()
 				for int(s.End().Index) < messages {
 					grow(100, s.Heads)
 				}
+				appending := time.Since(began) // with the syncs, the sealing and the merges of the index of posts
 				last := func() Position {
 					entries, err := s.ReadBefore(s.End(), page)
 					must(b, err)
@@ -343,6 +344,7 @@ func BenchmarkRepeat(b *testing.B) {
 							each(b)
 						}
 						b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*perBundle), "ns/message")
+						b.ReportMetric(float64(appending.Nanoseconds())/float64(messages), "ns/append")
 					})
 				}
 				at, tail := s.First(), []Position{}
@@ -362,6 +364,18 @@ func BenchmarkRepeat(b *testing.B) {
 				grow(1, func() []wire.ID { return nil })
 				lowest := last()
 				timed("lowest", func(b *testing.B) { read(b, lowest) })
+				b.Run("upgrade", func(b *testing.B) { // the first start of a folder that has no index of posts
+					for b.Loop() {
+						s.dropPostTables(0, len(s.posts.tables))
+						must(b, s.Close())
+						for _, name := range s.obsolete {
+							must(b, framed.Remove(d, name))
+						}
+						s = open(b, d, 1)
+					}
+					b.ReportMetric(float64(s.posts.bytes())/float64(messages), "index-B/message")
+					b.ReportMetric(float64(len(s.posts.tables)), "tables")
+				})
 			})
 		}
 	}

@@ -6,4 +6,4 @@
 - **Fix.** It also covers the last 100,000 posts, in up to 32 files.
 - **Test.** `TestRepeatIsFoundAmongTheLastPostsHoweverLow`, seen to fail before.
 - **Cost.** A live keyed message takes 1.0-1.2 µs to read, up from 0.6. History takes 5.2-6.0 µs, against 5.1-5.8. That is `BenchmarkRepeat` at 120,000 messages, three real runs each in turn on a busy machine.
-- **What is left.** [There is still a bound](../limits-that-were-bugs.md).
+- **What is left.** That bound was [removed later](retry-unmarked-in-a-long-log.md).
