@@ -105,6 +105,9 @@ func (k *Keys) Recall(key string, payload []byte) (id wire.ID, post wire.PostID,
 	return sent.ID, post, true, nil
 }
 
+// WasConfirmed reports whether a message was confirmed before the channel was last left. It knows that only once a send has read the kept keys.
+func (k *Keys) WasConfirmed(id wire.ID) bool { return k.kept.Confirmed(id) }
+
 // findRegained looks for a message that an earlier device had forgotten, and got back before the fork. What that device has
 // written since is not this one's, whatever its key.
 func (k *Keys) findRegained(tag wire.Tag, fork folder.Fork, payload []byte) (store.Keyed, bool, error) {

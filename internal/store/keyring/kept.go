@@ -70,6 +70,17 @@ func distinctRows(newer, older KeptKeys) (all KeptKeys) {
 	return all
 }
 
+// Confirmed reports whether a message is among those that the store had saved itself, and so had seen confirmed.
+func (k KeptKeys) Confirmed(id wire.ID) bool {
+	keys, _ := k.split()
+	for row := range slices.Chunk(keys, KeptRowSize) {
+		if len(row) == KeptRowSize && paged.FixedID(row[keptSumSize:]) == id {
+			return true
+		}
+	}
+	return false
+}
+
 // FindKey is [Store.FindKey] for these keys.
 func (k KeptKeys) FindKey(forms KeyForms, payload []byte) (Keyed, bool, error) {
 	if forms.Stamp != nil { // format 4 kept a stray under the end of this hash, and its message cannot be listed again
