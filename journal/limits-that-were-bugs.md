@@ -1,28 +1,28 @@
 # Which of the manual's limits were bugs?
 
 A model listed each limit in the manual of bd7c819 that is a loss, a wrong answer or a hang. Another scripted those in the core, and then tried to fix them.
-All runs are simulated, or have a disk in memory, unless marked real. A test marked † is expected to fail, in whole or in its last check.
+All runs are simulated, or have a disk in memory, unless marked real. A test marked † is expected to fail, in whole or in its last check. Where there is no fix and no mark, the test asserts the stated limit.
 
 | The limit | Outcome | Test | Entry |
 | --- | --- | --- | --- |
 | A member at a gap loses an earlier message too | Narrowed from 20 s to under 5; [the rest stays](#a-limit-on-the-disk-forgets) | `TestAHolderKeepsTheAncestorsThatItOffers` † | [offered-ancestor-expires](bugs/offered-ancestor-expires.md) |
 | Leavers delete what a newcomer wants | Fixed if an introducer names it | `TestTheLastLeaverKeepsItsCopyForANewcomerThatOnlyTheIntroducerNames` | [leavers-ignore-registered-newcomer](bugs/leavers-ignore-registered-newcomer.md) |
-| The same, if nobody does | [No fix](#two-histories-that-look-alike) | `TestLeaversAndANewcomerThatNobodyNames` † | [first-link-forgotten](bugs/first-link-forgotten.md) |
+| The same, if nobody does | [No fix](#two-histories-that-look-alike) | `TestLeaversAndANewcomerThatNobodyNames` | [first-link-forgotten](bugs/first-link-forgotten.md) |
 | A new message is taken for trimmed history | [No fix](#a-limit-on-the-disk-forgets) | `TestMessageThatCannotBeToldFromTrimmedHistoryIsListed` † | [skipped-without-a-report](bugs/skipped-without-a-report.md) |
 | A side branch is never heard of | Fixed, unless the start's source cannot write | `TestTheLowestOfManySkippedBranchesIsHeardOf` | [many-skipped-branches](bugs/many-skipped-branches.md) |
 | A newcomer gives up before its time | Fixed | `TestSeedInWhichAFirstJoinIsTakenForImpatience` | [newcomer-gives-up-early](bugs/newcomer-gives-up-early.md) |
-| A restored author's messages are reordered, unmarked | [No fix](#two-histories-that-look-alike) | `TestRestoredAuthorThatWritesAheadOfAForgottenMessage` † | [order-after-a-restore](order-after-a-restore.md) |
-| A retry posts twice across an upgrade | [No fix](#two-histories-that-look-alike) | `TestRetryOfAFirstTryOfFormat1AfterANewSendOfItsText` † | [posting-once](posting-once.md) |
-| A copy's new send is swallowed | [No fix](#two-histories-that-look-alike) | `TestCopyThatSendsItsOriginalsKeyAndTextAnew` † | The same |
-| A retry lacks `Repeat` past 8,192 heights | Fixed for 100,000 posts; [open beyond](#open-though-a-fix-exists) | `TestRepeatIsFoundAmongTheLastPostsHoweverLow` † | [repeat-missed-in-quiet-channel](bugs/repeat-missed-in-quiet-channel.md) |
+| A restored author's messages are reordered, unmarked | [No fix](#two-histories-that-look-alike) | `TestRestoredAuthorThatWritesAheadOfAForgottenMessage` | [order-after-a-restore](order-after-a-restore.md) |
+| A retry posts twice across an upgrade | [No fix](#two-histories-that-look-alike) | `TestRetryOfAFirstTryOfFormat1AfterANewSendOfItsText` | [posting-once](posting-once.md) |
+| A copy's new send is swallowed | [No fix](#two-histories-that-look-alike) | `TestCopyThatSendsItsOriginalsKeyAndTextAnew` | The same |
+| A retry lacks `Repeat` past 8,192 heights | Fixed, at [any distance](bugs/retry-unmarked-in-a-long-log.md) | `TestRepeatIsFoundAmongTheLastPostsHoweverLow` | [repeat-missed-in-quiet-channel](bugs/repeat-missed-in-quiet-channel.md) |
 | The same under a small disk budget | [No fix](#a-limit-on-the-disk-forgets) | `TestRetryOfAPostThatASmallBudgetHasForgotten` † | [index-of-posts](index-of-posts.md) |
 | A regained key posts twice after a leave and `NewDevice` | Fixed | `TestANewDeviceKnowsARegainedKeyOfAChannelThatWasLeft` | [left-channel-forgets-regained-key](bugs/left-channel-forgets-regained-key.md) |
 | A trimmed void message's retry says `unknown` | Fixed, also real | `TestRetryOfATrimmedMessageSaysWhetherItIsVoid` | [trimmed-void-try](bugs/trimmed-void-try.md) |
 | A message is missing though a distant member holds it | Fixed, also real | `TestHistoryComesFromAHolderToWhichNoLinkCanBeMade` | [far-holder-called-missing](bugs/far-holder-called-missing.md) |
 | The same past 1,024 searches | [No fix](#two-histories-that-look-alike) | `TestHolderBehindAMemberWithNoRoomForTheSearch` † | [refused-search-is-no-finding](bugs/refused-search-is-no-finding.md) |
-| The last leaver waits for good | [No fix](#two-histories-that-look-alike) | `TestLastLeaverAfterAMemberHasVanished` † | [the-roll](the-roll.md) |
-| A stranded message is never confirmed | [Two promises conflict](#two-promises-that-conflict) | `TestMessagesThatEveryOtherMemberHasSkipped` † | [stranded-confirmed-slowly](stranded-confirmed-slowly.md) |
-| A lone server misses a cut | [No fix](#two-histories-that-look-alike) | `TestLoneServerWithNoIntroducerThatWasCutOff` † | [returning-server-vouches](bugs/returning-server-vouches.md) |
+| The last leaver waits for good | [No fix](#two-histories-that-look-alike) | `TestLastLeaverAfterAMemberHasVanished` | [the-roll](the-roll.md) |
+| A stranded message is never confirmed | [Two promises conflict](#two-promises-that-conflict) | `TestMessagesThatEveryOtherMemberHasSkipped` | [stranded-confirmed-slowly](stranded-confirmed-slowly.md) |
+| A lone server misses a cut | [No fix](#two-histories-that-look-alike) | `TestLoneServerWithNoIntroducerThatWasCutOff` | [returning-server-vouches](bugs/returning-server-vouches.md) |
 | A full disk keeps a ban unapplied | Fixed, given a reserve | `TestABanHidesTheSpamThatHasFilledAReadersDisk` | [full-disk-keeps-ban-out](bugs/full-disk-keeps-ban-out.md) |
 | A full disk keeps messages unconfirmed | [Open](#open-though-a-fix-exists) | `TestSavedMessagesBesideAProgramThatWinsAllFreedRoom` † | [full-outbox-never-confirms](bugs/full-outbox-never-confirms.md) |
 | A hung disk call stalls all channels | [Open](#open-though-a-fix-exists) | `TestLookupThatHangsBesideAnotherChannel` † | [stalled-node](stalled-node.md) |
@@ -44,6 +44,7 @@ A node acts on its files, its packets and the time. In each row those are the sa
 | A copy sends its original's key and text, and means a new post | It is a restore, and this is the retry |
 | The retry of a message of format 1, which shows no key, posts again | The key is new. To refuse every key would forbid that text for good. |
 | A member with no room has refused a search, and a holder is behind it | None is, and the report is due in about a minute. More room only moves this, since any number of members may search. |
+| The keepers were down while a post was confirmed, its holders sleep, and a mute voids it | The keepers were down and nobody wrote. A mute that waited for every sleeper would never be made. |
 | A server is cut off while it expects no packet | All its phones sleep. If it did not vouch then, it never could for the first to wake. |
 
 ## A limit on the disk forgets
@@ -63,8 +64,7 @@ Either way out breaks one of these, so the message stays saved, counts in `Statu
 
 | What | Tried | What it would take |
 | --- | --- | --- |
-| `Repeat` at any distance in a whole log | The wider search above. Its cost grows with the log. | An index of all posts, merged as the key tables are. Not built. |
 | Confirming beside a program that wins every freed block | The reserve, drawn a record at a time. That program takes it too. | Room allocated inside each log file, which not every system offers. Not built. |
 | A hung disk call | [Giving reads up](bugs/slow-sector-stalls-others.md), which did harm in four places | A protocol that can wait in the middle of a step. Not built. |
 
-The last two only delay, and show in `Status.DiskError`.
+Both only delay, and show in `Status.DiskError`.

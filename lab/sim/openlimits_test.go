@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,8 @@ import (
 )
 
 // In each of these stories a node has the same files and packets as in another, in which what it does is right.
-// journal/limits-that-were-bugs.md has the pairs.
+// journal/limits-that-were-bugs.md has the pairs, and each test asserts what docs/limits.md says of its story.
+// The last two are open bugs instead, and are expected to fail.
 
 func TestRestoredAuthorThatWritesAheadOfAForgottenMessage(t *testing.T) {
 	t.Parallel()
@@ -27,7 +29,8 @@ func TestRestoredAuthorThatWritesAheadOfAForgottenMessage(t *testing.T) {
 	bob.hears(time.Minute, first)
 	e, err := bob.channel.Get(first)
 	s.expect(err == nil, "Bob can read it: %v", err)
-	unmet.Bound(t, e.Late, "the message that comes after its author's later one is marked: %v", e.Late)
+	s.expect(!e.Late && bob.copies("pay 5") == 1, "he has it once, after its author's later message, and unmarked")
+	s.within(5*time.Minute, "Ann's status names it as overtaken", func() bool { return slices.Contains(ann.status().Overtaken, first) })
 }
 
 func TestCopyThatSendsItsOriginalsKeyAndTextAnew(t *testing.T) {
@@ -39,8 +42,9 @@ func TestCopyThatSendsItsOriginalsKeyAndTextAnew(t *testing.T) {
 	first := ann.sendWhenFree(time.Minute, "1", "ok")
 	tablet := ann.beside(backup)
 	tablet.hears(time.Minute, first)
-	bob.hears(time.Minute, tablet.sendWhenFree(5*time.Minute, "1", "ok"))
-	unmet.Bound(t, bob.copies("ok") == 2, "two sends of a copy without NewDevice and its original show the text %d times", bob.copies("ok"))
+	again := tablet.sendWhenFree(5*time.Minute, "1", "ok")
+	bob.hears(time.Minute, again)
+	s.expect(again == first && bob.copies("ok") == 1, "the copy's send counts as a retry: it gives %v, and the text shows %d times", again, bob.copies("ok"))
 }
 
 func TestRetryOfAFirstTryOfFormat1AfterANewSendOfItsText(t *testing.T) {
@@ -48,10 +52,10 @@ func TestRetryOfAFirstTryOfFormat1AfterANewSendOfItsText(t *testing.T) {
 	ann, bob, first := copyOfFormat1(t)
 	ann.doubts("a new key", "pay 5", first)
 	bob.hears(time.Minute, ann.sendWhenFree(0, "another new key", "pay 5"))
-	if id, err := ann.send("key", "pay 5"); err == nil {
-		bob.hears(time.Minute, id)
-	}
-	unmet.Bound(t, bob.copies("pay 5") == 2, "two sends and a retry show the text %d times", bob.copies("pay 5"))
+	bob.hears(time.Minute, ann.sendWhenFree(0, "key", "pay 5"))
+	ann.sendWhenFree(0, "key", "pay 5")
+	ann.story.allArrive(time.Minute)
+	ann.story.expect(bob.copies("pay 5") == 3, "the first retry posts again and the second does not, so the text shows 3 times, not %d", bob.copies("pay 5"))
 }
 
 func TestLeaversAndANewcomerThatNobodyNames(t *testing.T) {
@@ -66,7 +70,9 @@ func TestLeaversAndANewcomerThatNobodyNames(t *testing.T) {
 	s.leaveInTurn(ann, bob)
 	s.heal()
 	s.wait(5 * time.Minute)
-	unmet.Bound(t, cat.has(id), "a member that joined offline gets what all the others have left behind: %v", cat.has(id))
+	s.expect(ann.gone() && bob.gone(), "the leavers have deleted their copies")
+	s.expect(!cat.has(id), "the member that joined offline finds the channel empty")
+	cat.say("anybody here?")
 }
 
 func TestLastLeaverAfterAMemberHasVanished(t *testing.T) {
@@ -78,7 +84,8 @@ func TestLastLeaverAfterAMemberHasVanished(t *testing.T) {
 	s.allArrive(time.Minute)
 	s.leaveInTurn(ann, bob)
 	s.wait(longerThanEveryTimeout)
-	unmet.Bound(t, bob.gone(), "the last leaver has ended: %v", bob.gone())
+	s.expect(!bob.gone(), "the last leaver keeps its copy for the member that has vanished")
+	s.expect(bob.discard() == nil && bob.gone(), "Discard deletes it")
 }
 
 func TestMessagesThatEveryOtherMemberHasSkipped(t *testing.T) {
@@ -92,8 +99,9 @@ func TestMessagesThatEveryOtherMemberHasSkipped(t *testing.T) {
 	s.joinFromNow()
 	s.wait(longerThanEveryTimeout)
 	status := ann.status()
-	s.expect(status.Stranded == status.Outbox, "what is unconfirmed shows as stranded")
-	unmet.Bound(t, status.Outbox == 0, "%d messages stay unconfirmed", status.Outbox)
+	s.expect(status.Outbox > 0 && status.Stranded == status.Outbox, "the skipped messages stay unconfirmed, and show as stranded")
+	s.join()
+	s.within(5*time.Minute, "a member that wants history confirms them", func() bool { return ann.status().Outbox == 0 })
 }
 
 func TestLoneServerWithNoIntroducerThatWasCutOff(t *testing.T) {
@@ -119,8 +127,9 @@ func TestLoneServerWithNoIntroducerThatWasCutOff(t *testing.T) {
 	s.heal()
 	bob.wake()
 	s.within(time.Minute, "Bob's Sync ends", bob.sync())
-	vouches := server.channel.IsWitness(server.clock)
-	unmet.Bound(t, !vouches || bob.has(news), "the server vouches though it lacks a message: %v", vouches)
+	s.expect(server.channel.IsWitness(server.clock) && !bob.has(news), "the server has not noticed the cut, and vouches")
+	ann.restart()
+	bob.hears(5*time.Minute, news)
 }
 
 func TestLastLeaverAfterAnUnmetNewcomerHasLeft(t *testing.T) {
