@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -22,6 +23,7 @@ var (
 	ErrForbidden = policy.ErrForbidden
 	// ErrPartial means that a key's role was not set, or an invite not revoked, because this node may not know all that should stay.
 	// From [RedactAll] and [Admin.Redact] it means that the node has erased what it could, and that posts may remain.
+	// From [Admin.Invite] it means that the invite admits nobody if the node has been demoted.
 	ErrPartial = moderate.ErrPartial
 	// ErrUnknownInvite means that the node knows no invite with a key.
 	ErrUnknownInvite = policy.ErrUnknownInvite
@@ -56,11 +58,15 @@ func (a Admin) sign(ctx context.Context, draft moderate.Drafter) error {
 }
 
 // Invite makes an invite that gives the role [Writer] or [Reader] to any number of keys, until it is revoked.
+//
+// A demoted moderator's invite admits nobody. So if the channel has other members, and no member or keeper can be asked
+// whether this node is still a moderator, the call returns the invite together with [ErrPartial]. The owner needs no such check.
 func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
 	var seed [ed25519.SeedSize]byte
 	rand.Read(seed[:])
 	key, inv := wire.KeyOf(ed25519.NewKeyFromSeed(seed[:])), a.channel.Invite()
-	err := a.sign(ctx, func(s policy.Signer) ([]record.Draft, error) { return s.Invite(key, record.Role(role)) })
+	m := &moderator{Admin: a, ctx: ctx}
+	err := m.Sign(func(s policy.Signer) ([]record.Draft, error) { return s.Invite(key, record.Role(role)) })
 	if err != nil {
 		return Invite{}, err
 	}
@@ -75,7 +81,10 @@ func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
 			return nil
 		})
 	}
-	return inv, cmp.Or(err, inv.Check())
+	if err := cmp.Or(err, inv.Check()); err != nil {
+		return inv, err
+	}
+	return inv, m.confirmRole()
 }
 
 func (a Admin) move(introducers []string) error {
@@ -84,7 +93,7 @@ func (a Admin) move(introducers []string) error {
 		return err
 	}
 	list, now := folder.IntroducerTexts(addrs, names), uint64(max(0, time.Now().UnixMilli()))
-	return a.run(context.Background(), func(n moderate.Node) error {
+	return a.run(context.Background(), func(n *moderator) error {
 		return n.Sign(func(s policy.Signer) ([]record.Draft, error) { return s.Move(now, list) })
 	})
 }
@@ -103,8 +112,8 @@ func Keep(posts ...PostID) LowerOption {
 	return func(l *lowering) { l.keep, l.partial = append(l.keep, posts...), true }
 }
 
-// Drop makes these posts void although this node has seen them. The call fails with [ErrForbidden] if an earlier mute or
-// ban has kept one, which can then only be redacted.
+// Drop makes these posts void although this node has seen them. The call fails with [ErrForbidden] if another key wrote
+// one, or an earlier mute or ban has kept it. Such a post can only be redacted.
 func Drop(posts ...PostID) LowerOption {
 	return func(l *lowering) { l.drop = append(l.drop, posts...) }
 }
@@ -132,8 +141,12 @@ func wirePost(p PostID) wire.PostID { return wire.PostID(p) }
 // So it fails with [ErrPartial] unless the node is up to date.
 func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) error {
 	l := loweringOf(options)
+	if len(l.drop) > 0 || l.erase {
+		return fmt.Errorf("%w: Drop and RedactAll apply only to SetRole", ErrForbidden)
+	}
 	except := convert(l.except, func(k Key) wire.Key { return wire.Key(k) })
-	return a.run(ctx, moderate.Revocation{Invite: wire.Key(invite), Except: except, Partial: l.partial}.Run)
+	revocation := moderate.Revocation{Invite: wire.Key(invite), Except: except, Partial: l.partial}
+	return a.run(ctx, func(n *moderator) error { return revocation.Run(n) })
 }
 
 // SetRole gives a key a role: [None] bans it, and [Reader] mutes it. Its posts in this node's log then go on standing, and
@@ -144,11 +157,14 @@ func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) e
 // Demoting a moderator treats its bans, redactions and invites in the same way.
 func (a Admin) SetRole(ctx context.Context, key Key, role Role, options ...LowerOption) error {
 	l := loweringOf(options)
+	if len(l.except) > 0 {
+		return fmt.Errorf("%w: Except applies only to Revoke", ErrForbidden)
+	}
 	change := moderate.RoleChange{
 		Key: wire.Key(key), Role: record.Role(role), Keep: convert(l.keep, wirePost), Drop: convert(l.drop, wirePost),
 		Erase: l.erase, Partial: l.partial,
 	}
-	err := a.run(ctx, func(n moderate.Node) error {
+	err := a.run(ctx, func(n *moderator) error {
 		if err := change.Begin(n); err != nil {
 			return err
 		}
@@ -177,6 +193,12 @@ func (c *Channel) noteLowering(change *moderate.RoleChange, unfinished func(was 
 
 // Redact has every member erase the payloads of posts from its files, for good. A post need not be in this node's log.
 // But then it may be another moderator's, and stay: if the channel has one, the call redacts and fails with [ErrPartial].
+// It does the same if the channel has other members, and no member or keeper can be asked whether this node is still a moderator.
 func (a Admin) Redact(ctx context.Context, posts ...PostID) error {
-	return a.run(ctx, moderate.Redaction(convert(posts, wirePost)).Run)
+	return a.run(ctx, func(n *moderator) error {
+		if err := moderate.Redaction(convert(posts, wirePost)).Run(n); err != nil {
+			return err
+		}
+		return n.confirmRole()
+	})
 }

@@ -39,7 +39,7 @@ type moderator struct {
 
 // run makes a call, and then gives others time to store its records. Otherwise a phone that sleeps at once would hold back
 // a ban, which later voids what keepers have accepted meanwhile.
-func (a Admin) run(ctx context.Context, call func(moderate.Node) error) error {
+func (a Admin) run(ctx context.Context, call func(*moderator) error) error {
 	m := &moderator{Admin: a, ctx: ctx}
 	switch err := call(m); {
 	case !m.signed:
@@ -61,6 +61,39 @@ func (m *moderator) stillSigns(signer policy.Signer) error {
 		return fmt.Errorf("%w: it has been appointed anew, so repeat the call", ErrPartial)
 	}
 	return nil
+}
+
+// confirmRole follows a call that has signed without catching up. If the owner has demoted this node meanwhile, those records are
+// void at every other member. So the call succeeds only once the node has compared its records with others' and is still a moderator.
+// The owner cannot be demoted, and a node that knows no other member has nobody to ask.
+func (m *moderator) confirmRole() error {
+	needless, self := m.caughtUp, m.Key()
+	err := m.Look(func(signer policy.Signer) error {
+		needless = needless || signer.IsOwner() || !slices.ContainsFunc(signer.State().Members(), func(other policy.Member) bool { return other.Key != self })
+		return nil
+	})
+	if err != nil || needless {
+		return err
+	}
+	compared := m.channel.compareRecords(m.ctx)
+	if err := m.Look(m.stillSigns); err != nil || compared {
+		return err
+	}
+	return fmt.Errorf("%w: the call has taken effect on this node, but nobody in reach can confirm that it is still a moderator; repeat the call online", ErrPartial)
+}
+
+// compareRecords waits for the records of two keepers, or of all neighbours if there are no keepers. Once catchUpWait is over,
+// one neighbour's will do. It reports whether the node has got any of those.
+func (c *Channel) compareRecords(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	_, err := c.beginSync()
+	for ; err == nil && ctx.Err() == nil; time.Sleep(leaverPoll) {
+		if query(c, (*engine.Channel).RecordsCompared) {
+			return true
+		}
+	}
+	return err == nil && query(c, (*engine.Channel).RecordsComparedWithOne)
 }
 
 func (m *moderator) Key() wire.Key { return wire.Key(m.channel.node.Key()) }

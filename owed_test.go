@@ -17,7 +17,7 @@ func TestASyncWaitsUntilANeighbourHasTheRecords(t *testing.T) {
 	for i := range posts {
 		posts[i] = skein.PostID{1, byte(i), byte(i >> 8)}
 	}
-	Check(mod.Admin().Redact(ctx, posts...))
+	wantRefusal(t, "a redaction by a node that cannot check that it is still a moderator", mod.Admin().Redact(ctx, posts...), skein.ErrPartial) // it is signed all the same
 	if s := mod.Status(); s.Owed != 1 || s.Outbox != 0 {
 		t.Fatalf("offline it owes %d, with %d in the outbox", s.Owed, s.Outbox)
 	}

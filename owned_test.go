@@ -56,12 +56,13 @@ func TestInvitesGiveRolesWithNoModeratorOnline(t *testing.T) {
 	writer.Say("hello")
 	mod.Hear(1)
 	Check(mod.Pause())
-	inv := Must(mod.Admin().Invite(ctx, skein.Reader))
+	inv, err := mod.Admin().Invite(ctx, skein.Reader)
+	wantRefusal(t, "an invite by a node that cannot check that it is still a moderator", err, skein.ErrPartial) // the invite works all the same
 	inv.Members = writer.Invite().Members
 	reader := Join(t, Must(skein.ParseInvite(inv.String())))
 	awaitShown(t, []string{"hello"}, reader)
 
-	_, err := reader.Send(ctx, "", []byte("no"))
+	_, err = reader.Send(ctx, "", []byte("no"))
 	wantRefusal(t, "a reader's send", err, skein.ErrForbidden)
 	wantRefusal(t, "a writer's ban", writer.Admin().SetRole(ctx, reader.Node.Key(), skein.None), skein.ErrForbidden)
 	wantRefusal(t, "a writer's introducers", writer.SetIntroducers("127.0.0.1:9"), skein.ErrForbidden)
@@ -214,7 +215,8 @@ func TestRecordsOutliveDamageAndBackups(t *testing.T) {
 	bystander.Say("fine")
 	posts := mod.Hear(2)
 	Check(mod.Pause())
-	Check(mod.Admin().SetRole(ctx, spammer.Node.Key(), skein.None, skein.Keep(), skein.Drop(posts[0].Post, posts[1].Post)))
+	spam := posts[slices.IndexFunc(posts, func(m skein.Message) bool { return m.Author == spammer.Node.Key() })]
+	Check(mod.Admin().SetRole(ctx, spammer.Node.Key(), skein.None, skein.Keep(), skein.Drop(spam.Post)))
 	var backup bytes.Buffer
 	Check(mod.Node.Backup(ctx, &backup))
 	restored, _ := Open(t, unpackBackup(t, &backup), skein.Options{Asleep: true}).Channel(mod.ID())

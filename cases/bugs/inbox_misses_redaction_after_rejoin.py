@@ -22,7 +22,7 @@ def case(net):
     bob.ok("POST", "/v1/node/sleep") if CONTROL else bob.ok("DELETE", "")
     if not until(lambda: not bob.ok("GET", "/v1/node")["leaving"], 30):
         raise RuntimeError("Bob did not finish leaving")
-    ann.ok("POST", "/redactions", {"posts": posts}), sleep(5)
+    redact_alone(ann, posts), sleep(5)
     sh("tc", "qdisc", "add", "dev", f"v{bob.n}", "root", "tbf", "rate", "256kbit", "burst", "2k", "latency", "400ms")
     bob.ok("POST", "/v1/node/wake") if CONTROL else bob.join(ann, from_now=True)
     bob.ok("POST", "/sync", timeout=40), say(ann, "last", [bob])

@@ -17,7 +17,7 @@ def case(net):
     bob.ok("POST", "/sync?by=keepers", timeout=40), sleep(3), bob.ok("POST", "/v1/node/sleep")
     assert all(kept(ann, ann.send(payload(f"photo{i}", 60000))) for i in range(6)) and kept(ann, (post := ann.post(SECRET)[1])["id"]), "not kept"
     sleep(4), ann.ok("POST", "/v1/node/sleep"), visit(bob), bob.proc.terminate(), bob.proc.wait()
-    ann.ok("POST", "/redactions", {"posts": [post["post"]]}), visit(ann)
+    redact_alone(ann, [post["post"]]), visit(ann)
     for _ in range(5):
         bob.start()
         began, status = now(), bob.call("POST", "/sync?wait=5")[0]

@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	errDrop = fmt.Errorf("%w: a post to drop would stand, since its author may write or an earlier mute or ban has kept it; redact it instead", policy.ErrForbidden)
-	errKeep = fmt.Errorf("%w: the role is set, but a post to keep stays void, by the owner's word or with the author's admission", policy.ErrForbidden)
+	errDrop      = fmt.Errorf("%w: a post to drop would stand, since another key wrote it, its author may write, or an earlier mute or ban has kept it; redact it instead", policy.ErrForbidden)
+	errPurgeDrop = fmt.Errorf("%w: the role is set and the key's posts are erased, but a post to drop stands, since another key wrote it; redact it instead", policy.ErrForbidden)
+	errKeep      = fmt.Errorf("%w: the role is set, but a post to keep stays void, by the owner's word or with the author's admission", policy.ErrForbidden)
 )
 
 func onlyErased(why error) error {
@@ -65,6 +66,12 @@ func (c *RoleChange) present(g policy.Signer) record.Role {
 
 func (c *RoleChange) wrote(h policy.Header) bool { return h.Author == c.Key }
 
+// scan finds the key's messages, and those of the posts to drop.
+func (c *RoleChange) scan(n Node, s *survey) error {
+	drop := setOf(c.Drop)
+	return s.scan(n, func(h policy.Header) bool { return c.wrote(h) || drop[h.Post] })
+}
+
 // alone reports whether no third key has a role.
 func (c *RoleChange) alone(g policy.Signer, self wire.Key) bool {
 	return !slices.ContainsFunc(g.State().Members(), func(m policy.Member) bool { return m.Key != self && m.Key != c.Key })
@@ -84,8 +91,8 @@ func (c *RoleChange) round(n Node) (unsure bool, err error) {
 	if !c.Partial {
 		s.stale = n.CatchUp(false)
 	}
-	if drop := setOf(c.Drop); c.Role < record.Writer || c.Erase || len(drop) > 0 {
-		if err := s.scan(n, func(h policy.Header) bool { return c.wrote(h) || drop[h.Post] }); err != nil {
+	if c.Role < record.Writer || c.Erase || len(c.Drop) > 0 {
+		if err := c.scan(n, &s); err != nil {
 			return false, err
 		}
 	}
@@ -136,9 +143,10 @@ func (c *RoleChange) dropStands(g policy.Signer, s *survey, voids bool) bool {
 		return false
 	}
 	keep, seen := setOf(c.Keep), setOf(s.posts(func(policy.Header) bool { return true }))
-	shown := setOf(s.posts(func(h policy.Header) bool { return c.wrote(h) && g.State().Stands(h) && !g.State().Redacted(h) }))
+	shown := setOf(s.posts(func(h policy.Header) bool { return g.State().Stands(h) && !g.State().Redacted(h) }))
+	foreign := setOf(s.posts(func(h policy.Header) bool { return !c.wrote(h) }))
 	return slices.ContainsFunc(c.Drop, func(post wire.PostID) bool {
-		return !keep[post] && (shown[post] || !seen[post]) && (!voids || g.MustKeep(c.Key, record.ID(post)))
+		return !keep[post] && (shown[post] || !seen[post]) && (!voids || foreign[post] || g.MustKeep(c.Key, record.ID(post)))
 	})
 }
 
@@ -160,8 +168,11 @@ func (c *RoleChange) check(n Node, s *survey) error {
 			return errOvertaken
 		}
 		kept := setOf(s.posts(func(h policy.Header) bool { return keep[h.Post] && state.Stands(h) }))
+		foreignStands := false
 		for _, h := range s.messages {
 			switch {
+			case !c.wrote(h) && c.Erase && !keep[h.Post] && state.Stands(h) && !state.Redacted(h):
+				foreignStands = true
 			case !c.wrote(h) || kept[h.Post]:
 			case keep[h.Post] && c.Lowers && c.Role < record.Writer:
 				return errKeep
@@ -171,6 +182,9 @@ func (c *RoleChange) check(n Node, s *survey) error {
 		}
 		if lack := cmp.Or(s.stale, s.gapped); c.Erase && lack != nil {
 			return fmt.Errorf("%w; it has set the role, and erased the posts that it has", lack)
+		}
+		if foreignStands {
+			return errPurgeDrop
 		}
 		return nil
 	})
@@ -209,7 +223,7 @@ func (c *RoleChange) purge(n Node) error {
 	if !asksFirst {
 		s.stale = n.CatchUp(false)
 	}
-	if err := s.scan(n, c.wrote); err != nil {
+	if err := c.scan(n, &s); err != nil {
 		return err
 	}
 	if c.Partial {
@@ -222,7 +236,7 @@ func (c *RoleChange) purge(n Node) error {
 		case errors.Is(err, policy.ErrRank): // what it wrote before its appointment is to stand again
 			refusal = err
 			before := g.State().Without(policy.Header{Seat: policy.Seat{Author: c.Key}}, func(r *record.Record) bool { return r.Lists(record.ID(nonce)) })
-			return g.Revive(c.Key, s.posts(func(h policy.Header) bool { return before.Stands(h) && !g.State().Stands(h) })), nil
+			return g.Revive(c.Key, s.posts(func(h policy.Header) bool { return c.wrote(h) && before.Stands(h) && !g.State().Stands(h) })), nil
 		case err != nil:
 			return nil, err
 		case s.stale != nil:

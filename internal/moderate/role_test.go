@@ -2,6 +2,7 @@ package moderate_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein/internal/format/record"
@@ -114,5 +115,41 @@ func TestARedactionFindsOutWhoWroteAPostThatItLacks(t *testing.T) {
 		if err := (moderate.Redaction{post.Post}).Run(w.caller(ann, ann.key)); !errors.Is(err, want) || w.confirmed.Redacted(post) != (want == nil) {
 			t.Errorf("with an author of role %d: got %v, and erased is %t", role, err, w.confirmed.Redacted(post))
 		}
+	}
+}
+
+func TestADropOfAnotherKeysPostIsRefused(t *testing.T) {
+	w, ann, bob, sam := club()
+	post := w.write(bob)
+	w.sync(w.members...)
+	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Drop: []wire.PostID{post.Post}}, policy.ErrForbidden)
+	if !ann.Admits(sam.key) {
+		t.Error("the refused call has banned the key")
+	}
+}
+
+// A purge must not be held up, so it takes effect and then reports the post that stays.
+func TestADropOfAnotherKeysPostBesideAPurgeIsReported(t *testing.T) {
+	w, ann, bob, sam := club()
+	post, spam := w.write(bob), w.write(sam)
+	w.sync(w.members...)
+	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key, Erase: true, Drop: []wire.PostID{post.Post}}, policy.ErrForbidden)
+	if ann.Admits(sam.key) || !ann.Redacted(spam) || !ann.Stands(post) || ann.Redacted(post) {
+		t.Error("the purge has not taken effect, or has touched the other key's post")
+	}
+}
+
+func TestOnlyTheOwnerCanLiftABanOfAKeyThatItOnceMuted(t *testing.T) {
+	w, ann, _, sam := club()
+	moderator, asOwner := w.caller(ann, ann.key), w.caller(ann, owner)
+	run(t, asOwner, moderate.RoleChange{Key: sam.key, Role: record.Reader}, nil)
+	run(t, asOwner, moderate.RoleChange{Key: sam.key, Role: record.Writer}, nil)
+	run(t, w.caller(ann, ann.key), moderate.RoleChange{Key: sam.key}, nil)
+	lift := moderate.RoleChange{Key: sam.key, Role: record.Writer}
+	if err := lift.Run(moderator); !errors.Is(err, policy.ErrForbidden) || !strings.Contains(err.Error(), "ask the owner") || ann.Admits(sam.key) {
+		t.Fatalf("the moderator gets %v, and the key is admitted: %t", err, ann.Admits(sam.key))
+	}
+	if run(t, w.caller(ann, owner), moderate.RoleChange{Key: sam.key, Role: record.Writer}, nil); w.confirmed.role(sam.key) != record.Writer {
+		t.Error("the owner has not lifted the ban")
 	}
 }

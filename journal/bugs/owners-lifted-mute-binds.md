@@ -1,6 +1,6 @@
-# A moderator cannot lift its own ban of a key that the owner once muted (open)
+# A moderator cannot lift its own ban of a key that the owner once muted (a limit)
 
-- **Found by** a model acting as tester, at bd7c819. The case `lifted_owner_mute_binds_moderators` still fails.
+- **Found by** a model acting as tester, at bd7c819.
 - **How it shows.** The owner mutes Bob and unmutes him. A moderator later bans him, and gets 403 when it gives the role back (real). The owner can give it back.
 - **Cause.** Only the owner's Grant lifts the owner's Lower, and only a Grant that names the moderator's Lower lifts that. So Bob needs an owner's Grant that is newer than the ban.
 
@@ -22,3 +22,6 @@ No other way exists while members of bd7c819 reach the same verdicts. By their c
 One of three must therefore go: the same verdicts as bd7c819, an owner's mute that binds moderators, or this case.
 
 The first way in the table is right for a format that may split a channel. Until then a clear refusal is better than members that disagree.
+
+**Decided.** This is a limit. The refusal now says to ask the owner. `TestOnlyTheOwnerCanLiftABanOfAKeyThatItOnceMuted` and the case `lifted_owner_mute_binds_moderators`
+check that refusal, that the key stays banned at every node, and that the owner's call lifts the ban.

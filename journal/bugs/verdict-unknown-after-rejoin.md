@@ -7,4 +7,4 @@
 - **Wrong turn.** We first judged bans without the join too. A second model showed that the inbox then deleted posts which a second Lower kept (`rejoin_hides_kept_posts`). Joins come after all Lowers, so waiting for one is right.
 - **Test.** Seen to fail before: `TestARedactionCountsBeforeTheAuthorsJoinHasCome`, `TestAPassThatFollowsItsBanIsAChange`.
 - **Cost,** by the code. A newcomer may get two changes for a banned key.
-- **Left.** A Join that a revocation has made void does not spread. A node that has rejoined since cannot judge that key's messages, and gives no change for them.
+- **Left then.** A Join that a revocation has made void does not spread: see [the later fix](revoked-key-unknown-after-rejoin.md).

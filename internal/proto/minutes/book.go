@@ -24,7 +24,8 @@ const (
 	entryTold
 	// entryErased says that the store has erased what the changes before it name.
 	entryErased
-	// entrySigned has the count of the records that follow it, which were signed here and count only together.
+	// entrySigned has the count of the records that follow it, which count only together. They were signed here, or
+	// include the parts of a long Lower.
 	entrySigned
 	// entrySwept has Book.Swept.
 	entrySwept
@@ -186,6 +187,9 @@ func (b *Book) Begin(end store.Position, tag uint64, signed []*record.Record) *W
 	}
 	w := &Write{Records: folder.Records{Size: b.size}, Saved: slices.Clip(b.unsaved), Signed: signed, erased: b.erased}
 	if b.size > 0 {
+		if slices.ContainsFunc(b.unsaved, policy.IsPart) {
+			w.countOnlyTogether(len(b.unsaved))
+		}
 		w.addRecords(b.unsaved)
 	} else {
 		w.addRecords(slices.Collect(b.All()))
@@ -209,10 +213,15 @@ func (b *Book) Begin(end store.Position, tag uint64, signed []*record.Record) *W
 		w.Entries = append(w.Entries, binary.AppendUvarint([]byte{entrySwept}, b.Swept))
 	}
 	if len(signed) > 1 {
-		w.Entries = append(w.Entries, binary.AppendUvarint([]byte{entrySigned}, uint64(len(signed))))
+		w.countOnlyTogether(len(signed))
 	}
 	w.addRecords(signed)
 	return w
+}
+
+// countOnlyTogether makes a start ignore the next records unless all of them have reached the file.
+func (w *Write) countOnlyTogether(records int) {
+	w.Entries = append(w.Entries, binary.AppendUvarint([]byte{entrySigned}, uint64(records)))
 }
 
 func (w *Write) addRecords(records []*record.Record) {

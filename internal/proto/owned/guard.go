@@ -97,7 +97,7 @@ func Open(config Config, member Member, state *policy.State, stored folder.Recor
 	g := &Guard{config: config, member: member, shunned: map[netip.AddrPort]bool{}, stale: true}
 	g.book = minutes.Open(config.Channel, config.Codec, state, config.Settings.Owned.Records(config.Channel), stored)
 	g.exchange = papers.New(papers.Config{
-		Channel: config.Channel, Self: g.self(), OwnerKey: config.Settings.Owned.Owner, State: g.book.State, Rand: config.Rand, Out: config.Out, Member: g,
+		Channel: config.Channel, Self: g.self(), OwnerKey: config.Settings.Owned.Owner, State: g.book.State, Codec: config.Codec, Rand: config.Rand, Out: config.Out, Member: g,
 	})
 	config.Graph.Gate = g
 	return g

@@ -21,7 +21,6 @@ import (
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
-	"kestrel.example/skein/internal/unmet"
 )
 
 var ownerKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
@@ -145,5 +144,7 @@ func TestAStoredMessageOfAKeyThatARevocationHasShutOut(t *testing.T) {
 	c.settle()
 	c.Check(c.guard.Moderate(nil, func(s policy.Signer) ([]record.Draft, error) { return s.Revoke(invite, nil) }, c.Check))
 	c.settle()
-	unmet.Bound(t, c.guard.Judge(h).Void, "its verdict is %+v, want void", c.guard.Judge(h))
+	if got := c.guard.Judge(h); got != (owned.Verdict{Void: true}) {
+		t.Errorf("its verdict is %+v, want void", got)
+	}
 }

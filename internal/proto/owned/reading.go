@@ -15,7 +15,7 @@ var errPassLost = errors.Join(store.ErrDamaged, errors.New("the record that admi
 // Verdict is what the records say of a message. It is zero in an open channel.
 type Verdict struct {
 	Void, Erased bool
-	// Unknown is true if its pass is not held, and it is not redacted.
+	// Unknown is true if its pass is not held, and it is neither redacted nor under a revoked invite.
 	Unknown bool
 }
 
@@ -28,6 +28,9 @@ func (g *Guard) Judge(h policy.Header) Verdict {
 	erased := stored.Redacted(h)
 	if g.book.HasPass(h.Seat) {
 		return Verdict{Void: !stored.Stands(h), Erased: erased}
+	}
+	if g.book.Revoked(g.config.Channel, h.Seat) {
+		return Verdict{Void: true, Erased: erased}
 	}
 	return Verdict{Erased: erased, Unknown: !erased} // a Redact spares only moderators, whose Grants are fetched first
 }

@@ -42,6 +42,7 @@ type Config struct {
 	Channel        wire.ChannelID
 	Self, OwnerKey wire.Key
 	State          *policy.State
+	Codec          wire.Codec
 	Rand           *rand.Rand
 	Out            pace.Sender
 	Member         Member
@@ -62,6 +63,8 @@ type Exchange struct {
 	lapsed map[wire.PostID]mono.Time
 	// refused holds the long records that answers have brought in vain.
 	refused map[record.ID]bool
+	// pending holds the parts of long Lowers whose other parts have yet to come.
+	pending []*record.Record
 	tag     uint64
 	// digests holds those of the tiers, or 0 where one has yet to be worked out.
 	digests [record.Tiers]uint64

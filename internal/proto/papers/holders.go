@@ -1,6 +1,8 @@
 package papers
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/record"
@@ -56,6 +58,14 @@ func (e *Exchange) press(now mono.Time, p *mesh.Peer) {
 func (e *Exchange) Heard(p *mesh.Peer) bool {
 	l := e.links.At(p)
 	return l.theirs.Serial > 0 && e.differs(l) >= record.OfJoins
+}
+
+// HeardSinceAsk reports whether some neighbour has answered the last Ask, and the member has all its records, but for joins.
+func (e *Exchange) HeardSinceAsk() bool {
+	return slices.ContainsFunc(e.admitted, func(p *mesh.Peer) bool {
+		l := e.links.At(p)
+		return l.theirs.Admits && l.echoed >= l.asked && e.Heard(p)
+	})
 }
 
 // Told reports whether a neighbour has had a tally of all the member's records, but for joins.

@@ -47,6 +47,8 @@ type link struct {
 	theirs    frame.Tally
 	compared  [record.Tiers]uint64
 	compareAt mono.Time
+	// offeredPart is true if the last such pull has left a part pending that the neighbour holds.
+	offeredPart bool
 	// greeted holds its digests as of the last time that papers were asked for.
 	greeted [record.OfJoins]uint64
 }
@@ -148,7 +150,7 @@ func (e *Exchange) receiveTally(now mono.Time, from *mesh.Peer, t *frame.Tally) 
 	} else if l.echoed >= l.owed {
 		l.tellAt = mono.Never
 	}
-	news := slices.DeleteFunc(t.News, e.State.Has)
+	news := slices.DeleteFunc(t.News, e.has)
 	if len(news) == 0 || !l.admitted {
 		return
 	}
@@ -156,7 +158,7 @@ func (e *Exchange) receiveTally(now mono.Time, from *mesh.Peer, t *frame.Tally) 
 		l.compareAt = now.Add(retryPause(from, 0))
 	}
 	if news = slices.DeleteFunc(news, e.pulling); len(news) > 0 && len(e.pulls) < maxPulls {
-		e.begin(now, from, forNews).want(e.State, news)
+		e.begin(now, from, forNews).want(e, news)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/pace"
-	"kestrel.example/skein/internal/proto/policy"
 )
 
 const (
@@ -51,6 +50,8 @@ type pull struct {
 	ranges []span
 	wanted []*download
 	got    []*record.Record
+	// parts holds the IDs of the parts of long Lowers that the neighbour has listed or sent, and that were pending then.
+	parts []record.ID
 	// bytes counts those of wanted and got.
 	bytes                     int
 	beganAt, heardAt, fruitAt mono.Time
@@ -94,11 +95,18 @@ func (e *Exchange) listRange(j *pull, depth int, prefix uint64) {
 	j.ranges = append(j.ranges, span{frame.AskRange{Tag: e.tag, Depth: depth, Prefix: prefix, Scope: j.scope}, mono.LongAgo})
 }
 
-func (j *pull) want(state *policy.State, ids []record.ID) {
+func (j *pull) want(e *Exchange, ids []record.ID) {
 	for _, id := range ids {
-		if !state.Has(id) && j.find(id) == nil {
+		j.notePart(e, id)
+		if !e.has(id) && j.find(id) == nil {
 			j.wanted = append(j.wanted, &download{id: id, due: []mono.Time{mono.LongAgo}})
 		}
+	}
+}
+
+func (j *pull) notePart(e *Exchange, id record.ID) {
+	if e.isPending(id) && !slices.Contains(j.parts, id) {
+		j.parts = append(j.parts, id)
 	}
 }
 
@@ -121,7 +129,7 @@ func (e *Exchange) receiveListing(now mono.Time, from *mesh.Peer, f frame.Listin
 		}
 		asked := j.ranges[at]
 		j.ranges, j.heardAt, e.due = slices.Delete(j.ranges, at, at+1), now, now
-		if j.want(e.State, f.IDs); len(f.Digests) == 0 || asked.Depth == frame.MaxDepth {
+		if j.want(e, f.IDs); len(f.Digests) == 0 || asked.Depth == frame.MaxDepth {
 			return
 		}
 		own := e.inScope(j.scope)
@@ -187,9 +195,10 @@ func (e *Exchange) advance(now mono.Time, j *pull) {
 		}
 	}
 	j.wanted = slices.DeleteFunc(j.wanted, func(d *download) bool {
-		if d.came < len(d.due) && d.parsed == nil && !e.State.Has(d.id) {
+		if d.came < len(d.due) && d.parsed == nil && !e.has(d.id) {
 			return false
 		}
+		j.notePart(e, d.id)
 		if j.bytes -= len(d.raw); d.parsed != nil {
 			j.got, j.bytes = append(j.got, d.parsed), j.bytes+len(d.parsed.Raw)
 		}
@@ -293,10 +302,12 @@ func (e *Exchange) yields(now mono.Time, j *pull, d *download) bool {
 // handOver offers the member a pull's records, each after its grant.
 func (e *Exchange) handOver(now mono.Time, j *pull) {
 	slices.SortStableFunc(j.got, func(a, b *record.Record) int { return cmp.Compare(a.Tier(), b.Tier()) })
-	added := slices.DeleteFunc(j.got, func(r *record.Record) bool {
+	var added []*record.Record
+	for _, r := range j.got {
 		j.bytes -= len(r.Raw)
-		return !e.Member.Take(r, j.purpose == forNeed && e.answersNeed(j.scope, r))
-	})
+		added = append(added, e.take(r, j.purpose == forNeed && e.answersNeed(j.scope, r))...)
+		j.notePart(e, r.ID)
+	}
 	if j.got = nil; len(added) > 0 {
 		fanout := 0 // what a comparison or a message has brought is old news to most
 		if j.purpose == forNews || j.purpose == forGreeting {
@@ -312,9 +323,14 @@ func (e *Exchange) finish(now mono.Time, j *pull, whole bool) {
 	if j.purpose == forComparing && j.scope.Kind == frame.ScopeKind(record.OfJoins) {
 		e.joinsAt = now.Add(joinsPause)
 	}
-	switch {
+	switch parts := e.pendingAmong(j.parts); {
+	case j.purpose == forComparing && whole && len(parts) > 0 && !l.offeredPart:
+		l.offeredPart = true // the neighbour may have got all parts while it was listing, so it is compared with again
 	case j.purpose == forComparing && whole:
-		l.compared[j.scope.Kind] = j.digest
+		l.compared[j.scope.Kind], l.offeredPart = j.digest, false
+		if taken := e.release(parts); len(taken) > 0 {
+			e.added(now, taken, 0)
+		}
 	case j.purpose == forGreeting && whole && j.scope.About == j.from.Key:
 		e.shun(j.from)
 	case (j.purpose == forComparing || j.purpose == forGreeting) && !whole:

@@ -122,7 +122,7 @@ func (e *Exchange) lacking(rest *sequel) []record.ID {
 	if rest == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(rest.long), func(id record.ID) bool { return e.State.Has(id) || e.refused[id] })
+	return slices.DeleteFunc(slices.Clone(rest.long), func(id record.ID) bool { return e.has(id) || e.refused[id] })
 }
 
 // TakeAnswer reports whether the answer has brought a record, and whether it leaves nothing to ask for. Digest is the keeper's.
@@ -139,19 +139,30 @@ func (e *Exchange) TakeAnswer(now mono.Time, answer []byte) (brought, whole bool
 	slices.SortStableFunc(got, func(a, b *record.Record) int { return cmp.Compare(a.Tier(), b.Tier()) })
 	asked := slices.DeleteFunc(slices.Clone(e.needs), e.met)
 	asked = asked[:min(len(asked), questionNeeds)]
-	taken := slices.DeleteFunc(slices.Clone(got), func(r *record.Record) bool {
-		return !e.Member.Take(r, slices.ContainsFunc(asked, func(n *need) bool { return e.answersNeed(n.scope(), r) }))
-	})
+	offered := record.IDsOf(got)
+	if rest != nil {
+		offered = append(offered, rest.long...)
+	}
+	offeredAgain := e.pendingAmong(offered)
+	var taken []*record.Record
+	for _, r := range got {
+		taken = append(taken, e.take(r, slices.ContainsFunc(asked, func(n *need) bool { return e.answersNeed(n.scope(), r) }))...)
+	}
+	// A keeper that knows no sequels sends the same records again, so it has nothing further to give either.
+	newlyPending := len(e.pendingAmong(offered)) > len(e.pendingAmong(offeredAgain))
+	if !newlyPending && !lacks && (whole || rest == nil) {
+		taken = append(taken, e.release(offeredAgain)...)
+	}
 	if len(taken) > 0 {
 		e.due = now
 		e.added(now, taken, 0)
 	}
 	for _, r := range got {
-		if isLong(r) && !e.State.Has(r.ID) && len(e.refused) < maxRefused {
+		if isLong(r) && !e.has(r.ID) && len(e.refused) < maxRefused {
 			e.refused[r.ID] = true
 		}
 	}
-	return len(taken) > 0, whole && !lacks, digest
+	return len(taken) > 0 || newlyPending, whole && !lacks && !newlyPending, digest
 }
 
 // Sequel returns what to append to the next question after an answer has been taken, or nil if that could bring nothing further.

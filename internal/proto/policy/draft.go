@@ -125,7 +125,7 @@ func (g Signer) Grant(key wire.Key, role record.Role) ([]record.Draft, error) {
 		switch {
 		case !a.lowers():
 		case a.rank() > g.rank && a.Role < role:
-			return nil, fmt.Errorf("%w: the owner has at some time lowered that key, so only the owner can raise it", ErrForbidden)
+			return nil, fmt.Errorf("%w: the owner has at some time lowered that key, so a moderator cannot raise it, even after its own ban; ask the owner to give the role back", ErrForbidden)
 		case a.rank() > role: // a moderator's grant travels in invites, so it names no more than it must
 			d.List = append(d.List, a.ID)
 		}
@@ -166,7 +166,7 @@ func (g Signer) lower(key wire.Key, role record.Role, keep []wire.PostID, except
 	if len(keep) == 0 {
 		return []record.Draft{d}
 	}
-	return split(d, keep)
+	return splitLower(d, keep)
 }
 
 // Redact drafts the records that erase posts. Seats are those of the posts' messages, as far as the caller knows them.

@@ -94,7 +94,7 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	if s.signed[s.signer(a)] += len(r.Raw); r.Kind == record.Join {
 		j := &join{grant: a.grant, id: r.ID, subject: r.Subject, signatures: r.JoinSignatures()}
 		s.joins.add(j)
-		if s.joins.setStands(j, s.judge(j.grant, &j.id)) && !s.mutedUnder(r.Subject, j.grant) {
+		if s.joins.setStands(j, s.judge(j.grant, &j.id)) && !s.mutedUnder(r.Subject, j.grant) && !s.leftOut(j) {
 			return nil
 		}
 		return []*record.Record{r}
@@ -110,10 +110,14 @@ func (s *State) Add(r *record.Record) (changed []*record.Record) {
 	if stands := s.rejudge(a); r.Kind == record.Grant && (!stands || s.mutedUnder(r.Subject, a)) {
 		return []*record.Record{r}
 	}
-	if !a.stands || r.Kind != record.Lower && r.Kind != record.Redact {
+	if !a.stands {
 		return nil
 	}
-	changed = []*record.Record{r}
+	changed = s.exceptedBy(a)
+	if r.Kind != record.Lower && r.Kind != record.Redact {
+		return changed
+	}
+	changed = append(changed, r)
 	for _, redact := range s.redacts[r.ID] { // it may have overtaken the demotion that it names
 		changed = append(changed, redact.Record)
 	}

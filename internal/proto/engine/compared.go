@@ -1,0 +1,17 @@
+package engine
+
+import "kestrel.example/skein/internal/format/record"
+
+// These two follow a call of Sync in an owned channel. Unlike its end they need no messages, and they leave out the joins.
+
+// RecordsCompared reports whether the member has compared its present records with two keepers', or with all its neighbours'
+// if the channel has no keepers.
+func (c *Channel) RecordsCompared() bool {
+	if c.visitor != nil {
+		return c.visitor.RecordsKept()
+	}
+	return c.owned.Papers().Synced(record.OfJoins)
+}
+
+// RecordsComparedWithOne reports whether the member has the records of at least one neighbour.
+func (c *Channel) RecordsComparedWithOne() bool { return c.owned.Papers().HeardSinceAsk() }
