@@ -167,8 +167,19 @@ func TestOwnMessagesAreNotUnreadInASecondBrowser(t *testing.T) {
 func TestAPositionFromBeforeARejoinIsNotAskedForAgainAndAgain(t *testing.T) {
 	t.Parallel()
 	ann := found(t, "family")
-	ann.Say(post("Ann", "one"), post("Ann", "two"))
 	n := startNode(t, ann, found(t, "another"))
+	// The node's first log has its own messages before Ann's. Its second will have them in another order.
+	path := "/v1/channels/" + ann.ID().String()
+	n.call("POST "+path+"/sync", "")
+	n.call("POST "+path+"/pause", "")
+	for range 3 {
+		n.call("POST "+path+"/messages", post("Bob", "mine"))
+	}
+	n.awaitMessages(ann, 3)
+	ann.Say(post("Ann", "zero"), post("Ann", "one"), post("Ann", "two"))
+	ann.Hear(3)
+	n.call("POST "+path+"/resume", "")
+	ann.Hear(6)
 	var refused, refreshes atomic.Int32
 	var joining atomic.Bool // the page must not see the new log while that is shorter than the old one
 	b := openTab(t, n.tunnel(func(r *http.Response) error {
@@ -185,12 +196,12 @@ func TestAPositionFromBeforeARejoinIsNotAskedForAgainAndAgain(t *testing.T) {
 	b.choose("family")
 	b.shows("#log p", "one|two")
 	b.choose("another")
-	n.call("DELETE /v1/channels/"+ann.ID().String()+"?discard=true", "")
+	n.call("DELETE "+path+"?discard=true", "")
 	Eventually(t, "the channel to go", func() bool { return b.texts("#channels .name") == "another" })
 	ann.Say(post("Ann", "three"))
 	joining.Store(true)
 	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, ann.Invite()))
-	n.awaitMessages(ann, 3)
+	n.awaitMessages(ann, 7)
 	joining.Store(false)
 	from := refreshes.Load()
 	Eventually(t, "six refreshes", func() bool { return refreshes.Load() >= from+6 })
