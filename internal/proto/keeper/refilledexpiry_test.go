@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/unmet"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 func TestExpiredHistoryStaysGoneFromRefilledKeepersOnceAMessageFollows(t *testing.T) {
@@ -67,7 +67,79 @@ func TestAMemberThatIsBehindBringsRefilledKeepersNoExpiredHistory(t *testing.T) 
 			}
 			c := w.keepers[0].Channel(bob.ID())
 			count := c.End().Index - c.First().Index
-			unmet.Bound(t, count <= 10, "a refilled keeper has no cut of what has expired: with %d refilled and writes %v, it has %d messages", wiped, writes, count)
+			if count > 10 {
+				t.Errorf("with %d refilled and writes %v, a refilled keeper has %d messages", wiped, writes, count)
+			}
+		}
+	}
+}
+
+// His messages are lower than the expired head, and follow expired history that no keeper has.
+func TestRefilledKeepersKeepWhatWasWrittenOfflineUnderExpiredHistory(t *testing.T) {
+	for _, wiped := range []int{1, 3} {
+		w := newWorld(t)
+		ann, bob := w.attached(1), w.attached(1)
+		for range 100 {
+			ann.send("older news")
+		}
+		ann.keep("old news")
+		w.run(15 * time.Second)
+		bob.phone.cutOff = true
+		var offline []wire.ID
+		for range 5 {
+			offline = append(offline, bob.send("written offline"))
+		}
+		w.run(time.Second)
+		bob.phone.Node, bob.phone.cutOff = nil, false
+		for range 20 {
+			ann.keep("a line that Bob misses")
+		}
+		ann.phone.Node = nil
+		w.change(func(l *fleet.List) { l.Policy.RetainAge = 2 * time.Minute })
+		w.run(3 * time.Minute)
+		for _, k := range w.keepers[:wiped] {
+			k.wipe()
+			w.run(time.Second)
+			w.within(5*time.Second, "the refill", k.ready)
+		}
+		bob = bob.restart()
+		w.within(10*time.Second, "the keeping", func() bool { return bob.Kept(offline[len(offline)-1]) })
+		w.run(10 * time.Second)
+		c := w.keepers[0].Channel(bob.ID())
+		if count := c.End().Index - c.First().Index; count > 15 || slices.ContainsFunc(offline, func(id wire.ID) bool { return w.holders(1, id) < fleet.Seats }) {
+			t.Errorf("with %d refilled, a refilled keeper has %d messages, or some keeper lacks one of his", wiped, count)
+		}
+	}
+}
+
+func TestAMemberThatIsBehindBringsNoExpiredHistoryUnderNewerMessages(t *testing.T) {
+	for _, wiped := range []int{1, 3} {
+		w := newWorld(t)
+		ann, bob := w.attached(1), w.attached(1)
+		for range 100 {
+			ann.send("older news")
+		}
+		ann.keep("old news")
+		w.run(15 * time.Second)
+		bob.phone.Node = nil
+		ann.keep("the line that Bob misses")
+		w.change(func(l *fleet.List) { l.Policy.RetainAge = 10 * time.Minute })
+		w.run(13 * time.Minute)
+		ann.keep("a line that has not expired")
+		ann.phone.Node = nil
+		for _, k := range w.keepers[:wiped] {
+			k.wipe()
+			w.run(time.Second)
+			w.within(time.Minute, "the refill", k.ready)
+		}
+		bob = bob.restart()
+		for range 3 {
+			bob.keep("news")
+			w.run(5 * time.Second)
+		}
+		c := w.keepers[0].Channel(bob.ID())
+		if count := c.End().Index - c.First().Index; count > 10 {
+			t.Errorf("with %d refilled, a refilled keeper has %d messages", wiped, count)
 		}
 	}
 }

@@ -19,6 +19,8 @@ const (
 	// A debt is asked for in polls shortTries times, for up to shortBytes. Nearly all are short, and a link for each would cost
 	// a handshake. A longer one is left to the channel's own catch-up.
 	shortTries, shortBytes = 3, 64 << 10
+	// maxCutBytes is what a report has room for beside a full load of parcels. It describes about 7,000 authors.
+	maxCutBytes = 192 << 10
 )
 
 // Want asks a sibling for some bundles, and those above a height that they follow. With no IDs it asks for the ticket.
@@ -158,7 +160,11 @@ func (s *Seats) unpack(p *peer, got parcel) {
 	} else if d := p.debts[got.channel]; d != nil && s.feed.has(got.channel) {
 		d.tries++
 		// A gap under the heads is left to the channel's own search.
-		s.host.Take(got.channel, p.Key, got.bundles, slices.DeleteFunc(got.expired, func(id wire.ID) bool { return !slices.Contains(d.heads, id) }))
+		expired := slices.DeleteFunc(got.expired, func(id wire.ID) bool { return !slices.Contains(d.heads, id) || s.host.Has(got.channel, id) })
+		if len(expired) > 0 && len(got.cut) > 0 {
+			s.host.SkipExpired(got.channel, highest(expired), got.cut)
+		}
+		s.host.Take(got.channel, p.Key, got.bundles, expired)
 	}
 }
 
@@ -173,12 +179,26 @@ func (s *Seats) pack(p *peer, wants []Want) (parcels []parcel) {
 			parcels = append(parcels, parcel{channel: w.Channel, ticket: s.host.Ticket(w.Channel)})
 		default:
 			bundles, expired := s.host.Supply(w, shortBytes)
-			parcels = append(parcels, parcel{channel: w.Channel, bundles: bundles, expired: expired})
+			parcels = append(parcels, parcel{channel: w.Channel, bundles: bundles, expired: expired, cut: s.expiredCut(w.Channel, expired)})
 		}
 		room -= parcels[len(parcels)-1].size()
 	}
 	return parcels
 }
+
+// expiredCut returns the cut that goes with some expired IDs, or nil.
+func (s *Seats) expiredCut(channel wire.ChannelID, expired []wire.ID) []byte {
+	if len(expired) == 0 {
+		return nil
+	}
+	cut := s.host.ExpiredCut(channel, highest(expired))
+	if len(cut) > maxCutBytes {
+		return nil
+	}
+	return cut
+}
+
+func highest(ids []wire.ID) uint64 { return slices.MaxFunc(ids, wire.ID.Compare).Height }
 
 // chase has the debts fetched whose turn has come. They go to the back of the queue.
 func (s *Seats) chase(now mono.Time, p *peer) {

@@ -159,6 +159,9 @@ func (k *keeper) Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.I
 
 func (k *keeper) Want(channel wire.ChannelID, heads []wire.ID) Want { return Want{channel, 0, heads} }
 
+func (*keeper) ExpiredCut(wire.ChannelID, uint64) []byte   { return nil }
+func (*keeper) SkipExpired(wire.ChannelID, uint64, []byte) {}
+
 func (k *keeper) Supply(w Want, _ int) (bundles [][]byte, _ []wire.ID) {
 	for _, id := range w.IDs {
 		if k.Has(w.Channel, id) && !k.w.long && !k.w.stalled {

@@ -76,13 +76,14 @@ func readPoll(r *wire.Reader) poll {
 }
 
 // report answers a poll. If the two have different lists, it holds only the number, and the list if that is the newer.
-// The first release leaves out the last two lines, and a poll's questions. The second leaves out the last.
+// The first release leaves out the last three lines, and a poll's questions. Later ones may leave out the last two, or the last.
 //
 //	list's number | length, list | count, { generation, silent[1] } | whole[8] | ready[8] | covers[8]
 //	              | cursor | ended[1] | count, { channel[16], count, heads }
 //	              | count, { channel[16], length, ticket, count, { length, bundle }, count, expired IDs }
 //	              | abreast[8] | unused[1] | for each channel with heads above: its annex's digest[8] | answers, laid out like questions
 //	              | for each channel with heads above: count, damaged IDs
+//	              | for each channel with bundles above: length, the cut of its expired history
 type report struct {
 	list  uint64
 	newer []byte
@@ -102,10 +103,12 @@ type parcel struct {
 	ticket  []byte
 	bundles [][]byte
 	expired []wire.ID
+	// cut describes the history under the expired IDs, or is empty.
+	cut []byte
 }
 
 func (p parcel) size() int {
-	size := len(p.ticket) + len(p.expired)*(wire.HashSize+4)
+	size := len(p.ticket) + len(p.cut) + len(p.expired)*(wire.HashSize+4)
 	for _, raw := range p.bundles {
 		size += len(raw)
 	}
@@ -163,6 +166,9 @@ func (r report) append() []byte {
 	for _, e := range r.entries {
 		b = wire.AppendIDs(b, e.damaged)
 	}
+	for _, p := range r.parcels {
+		b = appendSized(b, p.cut)
+	}
 	return b
 }
 
@@ -195,6 +201,11 @@ func parseReport(data []byte) (_ report, ok bool) {
 	if r.Len() > 0 {
 		for i := range got.entries {
 			got.entries[i].damaged = readIDs(&r)
+		}
+	}
+	if r.Len() > 0 {
+		for i := range got.parcels {
+			got.parcels[i].cut = r.Sized()
 		}
 	}
 	return got, r.Err() == nil

@@ -45,6 +45,9 @@ type Host interface {
 	Want(channel wire.ChannelID, heads []wire.ID) Want
 	Supply(w Want, bytes int) (bundles [][]byte, expired []wire.ID)
 	Take(channel wire.ChannelID, from wire.Key, bundles [][]byte, expired []wire.ID)
+	// ExpiredCut returns the encoded cut of a channel's expired history, up to a height. SkipExpired takes a sibling's.
+	ExpiredCut(channel wire.ChannelID, height uint64) []byte
+	SkipExpired(channel wire.ChannelID, height uint64, cut []byte)
 	// Fetch starts to get heads, and all that they follow, over a link of the channel's own.
 	Fetch(channel wire.ChannelID, from fleet.Keeper, heads []wire.ID)
 	// Annex returns that of an open channel.
