@@ -29,10 +29,13 @@ func (p Pass) String() string {
 // notBase64 matches what a mail or an editor may put into a pass, such as line breaks and the marks of a quotation.
 var notBase64 = regexp.MustCompile(`[^\w-]+`)
 
+// anyCasePrefix matches the prefix as an editor may have capitalised it. What follows is base64, whose case matters.
+var anyCasePrefix = regexp.MustCompile(`(?i)` + passPrefix)
+
 // ParsePass finds the one pass in a text, whatever words surround it, and checks the signatures.
 func ParsePass(text string) (found Pass, err error) {
 	failure := fmt.Errorf("%w: a fleet's pass starts with %q", ErrInvalid, passPrefix)
-	for _, encoded := range strings.Split(notBase64.ReplaceAllString(text, ""), passPrefix)[1:] {
+	for _, encoded := range anyCasePrefix.Split(notBase64.ReplaceAllString(text, ""), -1)[1:] {
 		switch p, err := decodePass(encoded); {
 		case err != nil:
 			failure = err
@@ -48,8 +51,14 @@ func ParsePass(text string) (found Pass, err error) {
 	return found, nil
 }
 
+// shortestPass is less than the length of any pass, and enough to hold letters of both cases.
+const shortestPass = 100
+
 // decodePass reads the pass at the start of what follows a prefix.
 func decodePass(encoded string) (Pass, error) {
+	if len(encoded) >= shortestPass && (encoded == strings.ToUpper(encoded) || encoded == strings.ToLower(encoded)) {
+		return Pass{}, fmt.Errorf("%w: the case of the pass's letters has been changed; copy it as it was printed", ErrInvalid)
+	}
 	if len(encoded)%4 == 1 { // no base64 ends so
 		encoded = encoded[:len(encoded)-1]
 	}
