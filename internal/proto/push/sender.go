@@ -8,12 +8,8 @@ import (
 	"kestrel.example/skein/internal/base/offload"
 )
 
-const (
-	// maxPosts is how many pushes a keeper has on their way.
-	maxPosts = 256
-	// causeLife is for how long a failure is reported although later pushes succeed.
-	causeLife = time.Minute
-)
+// causeLife is for how long a failure is reported although later pushes succeed.
+const causeLife = time.Minute
 
 // limit paces a keeper's pushes, since each brings a phone to all three keepers.
 var limit = flow.Limit{Rate: 5000, Burst: 500}
@@ -31,7 +27,7 @@ type Sender struct {
 	jobs    *offload.Queue
 	line    []*Pusher
 	bucket  flow.Bucket
-	posts   int
+	window  window
 
 	report   Report
 	failedAt mono.Time
@@ -50,11 +46,11 @@ func (s *Sender) Report() Report {
 	return s.report
 }
 
-func (s *Sender) post(push Push, done func(mono.Time, Result)) {
+func (s *Sender) post(now mono.Time, push Push, done func(mono.Time, Result)) {
 	var result Result
-	s.posts++
+	flight := s.window.begin(now)
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
-		s.posts--
+		s.window.end(now, flight, result.Outcome)
 		s.count(now, result)
 		done(now, result)
 		if s.pump(now); len(s.line) > 0 {
@@ -73,7 +69,7 @@ func (s *Sender) count(now mono.Time, result Result) {
 
 // pump begins as many pushes as it may, and returns when it may begin more, unless the end of one comes first.
 func (s *Sender) pump(now mono.Time) mono.Time {
-	for len(s.line) > 0 && s.posts < maxPosts {
+	for len(s.line) > 0 && s.window.hasRoom() {
 		if s.bucket.Left(now, limit) <= 0 {
 			return s.bucket.Refilled(now, limit)
 		}

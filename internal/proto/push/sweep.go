@@ -211,7 +211,7 @@ func (p *Pusher) postNext(now mono.Time) bool {
 	}
 	to := row.word
 	row.posted = max(n.Index, row.served)
-	p.sender.post(Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
+	p.sender.post(now, Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true
 }
 

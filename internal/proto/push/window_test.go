@@ -1,0 +1,83 @@
+package push
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
+
+const postTimeout = 5 * time.Second
+
+// drain posts through some keepers' windows until the gateway has taken count pushes. AnswerAt models the gateway.
+// If fixed is true, the windows stay at their largest. It returns how long that took, and how many posts timed out.
+func drain(keepers, count int, fixed bool, answerAt func(now mono.Time, post int) mono.Time) (took time.Duration, timeouts int) {
+	type pending struct {
+		window *window
+		flight
+		at mono.Time
+	}
+	var now mono.Time
+	var out []pending
+	windows := make([]window, keepers)
+	for posts, left := 0, count; left > 0; {
+		for i := range windows {
+			if fixed {
+				windows[i].size = maxWindow
+			}
+			for w := &windows[i]; w.hasRoom() && len(out) < left; posts++ {
+				out = append(out, pending{w, w.begin(now), min(answerAt(now, posts), now.Add(postTimeout))})
+			}
+		}
+		slices.SortStableFunc(out, func(a, b pending) int { return int(a.at - b.at) })
+		next := out[0]
+		out, now = out[1:], next.at
+		if now.Sub(next.beganAt) < postTimeout {
+			next.window.end(now, next.flight, Sent)
+			left--
+		} else {
+			next.window.end(now, next.flight, Unanswered)
+			timeouts++
+		}
+		if now.Sub(0) > time.Hour {
+			break
+		}
+	}
+	return now.Sub(0), timeouts
+}
+
+func TestASlowGatewayIsKeptBusyAndNoPostTimesOut(t *testing.T) {
+	for _, rate := range []int{25, 100, 1000} {
+		var freeAt mono.Time
+		took, timeouts := drain(3, 60*rate, false, func(now mono.Time, _ int) mono.Time {
+			freeAt = max(freeAt, now).Add(time.Second / time.Duration(rate))
+			return freeAt.Add(20 * time.Millisecond)
+		})
+		if timeouts > 0 || took > 61*time.Second {
+			t.Errorf("at %d a second, a minute's work takes %v, with %d timeouts", rate, took, timeouts)
+		}
+	}
+}
+
+func TestADistantGatewayGetsTheWholeWindow(t *testing.T) {
+	for _, trip := range []time.Duration{20 * time.Millisecond, 2 * time.Second} {
+		if took, _ := drain(1, 20*maxWindow, false, func(now mono.Time, _ int) mono.Time { return now.Add(trip) }); took > 24*trip {
+			t.Errorf("with a round trip of %v, twenty full windows take %v", trip, took)
+		}
+	}
+}
+
+func TestEndpointsThatHangDoNotShrinkTheWindow(t *testing.T) {
+	oneInTwentyHangs := func(now mono.Time, post int) mono.Time {
+		if post%20 == 0 {
+			return mono.Never
+		}
+		return now.Add(50 * time.Millisecond)
+	}
+	took, _ := drain(1, 10_000, false, oneInTwentyHangs)
+	best, _ := drain(1, 10_000, true, oneInTwentyHangs)
+	if t.Log(took, best); took > best+best/10 {
+		t.Errorf("it takes %v, and with the largest window %v", took, best)
+	}
+}
