@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/keeper"
+	"kestrel.example/skein/internal/proto/policy"
 )
 
 // replaceLast has a new keeper take the place of the third, which must be down.
@@ -25,7 +26,7 @@ func (w ownedWorld) replaceLast() {
 
 func (w ownedWorld) ownedHolders(id wire.ID) (count int) {
 	for _, k := range w.keepers {
-		if k.Node != nil && k.Channel(w.mod.ID()) != nil && k.Channel(w.mod.ID()).Holds(id) {
+		if k.Node != nil && k.Channel(w.mod.ID()) != nil && k.Channel(w.mod.ID()).Had(id) {
 			count++
 		}
 	}
@@ -103,6 +104,35 @@ func TestAReplacedKeeperHandsOnAnOwnedChannel(t *testing.T) {
 				t.Error("the ban that only it had is lost")
 			}
 		})
+	}
+}
+
+// Only the third keeper hears of a newcomer and its message. The others learn only that its invite is revoked.
+func TestAReplacedKeeperHandsOnAMessageWhosePassIsVoid(t *testing.T) {
+	w := newOwnedWorld(t)
+	former, phone := w.keepers[2], w.newNode()
+	phone.cutOff = true
+	cat := w.enter(phone)
+	id := cat.send("before the revocation")
+	w.run(time.Second)
+	former.cutOff = true
+	held, b := former.Channel(cat.ID()), cat.Bundle(id)
+	held.Guard().TakeRecords(cat.Guard().Passes(phone.Key()), nil)
+	held.TakeFromSibling(wire.Key{}, [][]byte{b.Raw})
+	if w.run(2 * time.Second); w.ownedHolders(id) != 1 {
+		t.Fatal("the message is not at just one keeper")
+	}
+	phone.Node, former.Node, former.cutOff = nil, nil, false
+	revoke := func(s policy.Signer) ([]record.Draft, error) { return s.Revoke(w.ownership.Key(), nil) }
+	w.mod.Moderate(w.now, nil, revoke, func(err error) { must(0, err) })
+	w.replaceLast()
+	former.start()
+	w.within(2*time.Minute, "the handing on", func() bool { return len(former.Channels()) == 0 })
+	if count := w.ownedHolders(id); count < fleet.Quorum {
+		t.Errorf("at its deletion, %d keepers have the message", count)
+	}
+	if !w.keepers[0].Channel(cat.ID()).Judge(policy.HeaderOf(&b.Messages[0])).Void {
+		t.Error("the message is not void")
 	}
 }
 
