@@ -56,6 +56,18 @@ func TestRepeatsAgainstTwin(t *testing.T) {
 	}
 }
 
+// The same, with the index of posts merging all the time.
+func TestIndexedRepeatsAgainstTwin(t *testing.T) {
+	for seed := range long.Seeds(*modelSeeds) {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			m := &model{t: t, rng: seeded(uint64(seed)), disk: memdisk.New(), keys: map[string]*wire.Bundle{}, indexes: true}
+			m.trims, m.rots, m.failOneIn, m.retries = seed%3 == 0, seed%3 == 1, []int{0, 200, 20, 8}[seed%4], true
+			m.run()
+		})
+	}
+}
+
 // The same, where a full disk gives no room however much is freed, but takes overwrites.
 func TestTrimmingInPlaceAgainstTwin(t *testing.T) {
 	for seed := range long.Seeds(*modelSeeds) {
@@ -87,6 +99,8 @@ type model struct {
 	trims, rots    bool
 	drops, retries bool
 	failOneIn      int
+	// indexes has every sealed segment added to the index of posts at once.
+	indexes bool
 
 	// cramped, unless nil, says whether the disk gives no room.
 	cramped *bool
@@ -362,6 +376,9 @@ func (m *model) reopen() {
 		if err == nil {
 			m.store, m.fuse, m.calm = s, 1+m.rng.IntN(200), false
 			s.segmentBytes, s.minGarbage = 500+m.rng.Int64N(8000), testGarbage
+			if m.indexes {
+				s.posts.duePosts = 1
+			}
 			if m.trims && m.rng.IntN(2) == 0 { // so that the front of a segment is trimmed
 				s.segmentBytes = logfile.SegmentBytes
 			}
