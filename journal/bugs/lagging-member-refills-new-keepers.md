@@ -7,4 +7,4 @@
 - **Rejected,** by argument. To spurn all that is lower would leave such a new message out, and the member's next message cites its head anyway.
 - **Fix.** A sibling sends its cut with the expired heads, and the new keeper skips what that covers, as a member that joins from now does. It hands the cut on in turn, so it outlasts the replacement of all three.
 - **Tests.** `TestAMemberThatIsBehindBringsRefilledKeepersNoExpiredHistory` failed before: all 101 messages returned, even to one refilled keeper (simulated). Two more check that messages written offline under that history are still kept, and the case of a log whose end has not expired.
-- **Cost.** The member's own head is logged again. A cut of over 192 KB, which is about 7,000 authors, is not sent, and neither is one by a keeper of aa13b6f9. Then the old behaviour remains.
+- **Cost.** The member's own head is logged again. A report has room for the 4,096 latest chains. In a larger channel, a member that is very far behind can bring back history down to the first message of one of those. A keeper of aa13b6f9 sends no cut.

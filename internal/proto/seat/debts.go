@@ -19,8 +19,6 @@ const (
 	// A debt is asked for in polls shortTries times, for up to shortBytes. Nearly all are short, and a link for each would cost
 	// a handshake. A longer one is left to the channel's own catch-up.
 	shortTries, shortBytes = 3, 64 << 10
-	// maxCutBytes is what a report has room for beside a full load of parcels. It describes about 7,000 authors.
-	maxCutBytes = 192 << 10
 )
 
 // Want asks a sibling for some bundles, and those above a height that they follow. With no IDs it asks for the ticket.
@@ -191,11 +189,7 @@ func (s *Seats) expiredCut(channel wire.ChannelID, expired []wire.ID) []byte {
 	if len(expired) == 0 {
 		return nil
 	}
-	cut := s.host.ExpiredCut(channel, highest(expired))
-	if len(cut) > maxCutBytes {
-		return nil
-	}
-	return cut
+	return s.host.ExpiredCut(channel, highest(expired))
 }
 
 func highest(ids []wire.ID) uint64 { return slices.MaxFunc(ids, wire.ID.Compare).Height }
