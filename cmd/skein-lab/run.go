@@ -28,7 +28,7 @@ type swarmFlags struct {
 	seed                 int64
 	scale                float64
 	together, noCarriers bool
-	keeperMbit           uint
+	keeperMbit           int
 	profileDir           string
 }
 
@@ -37,7 +37,7 @@ func newSwarmFlags(synopsis string) *swarmFlags {
 	f.set.Int64Var(&f.seed, "seed", 0, "use this seed instead of the file's")
 	f.set.Float64Var(&f.scale, "scale", 1, "run this `share` of the scenario's people")
 	f.set.BoolVar(&f.together, "together", false, "run all phones in one process, sharing signature checks")
-	f.set.UintVar(&f.keeperMbit, "keeper-uplink", 1000, "with --together, the `Mbit/s` that a keeper's machine can send")
+	f.set.IntVar(&f.keeperMbit, "keeper-uplink", 0, "give each keeper an uplink of so many `Mbit/s`, instead of the file's keeper_uplink_mbit")
 	f.set.BoolVar(&f.noCarriers, "no-carriers", false, "have every author publish its own messages")
 	f.set.StringVar(&f.profileDir, "profile-dir", "", "write a CPU profile of each process into this `folder`")
 	return f
@@ -56,17 +56,23 @@ func (f *swarmFlags) config(args []string) (c swarm.Config, err error) {
 		return c, err
 	}
 	f.set.Visit(func(given *flag.Flag) {
-		if given.Name == "seed" {
+		switch given.Name {
+		case "seed":
 			c.Scenario.Seed = f.seed
+		case "keeper-uplink":
+			c.Scenario.KeeperUplinkMbit = f.keeperMbit
 		}
 	})
+	if err := c.Scenario.Validate(); err != nil {
+		return c, err
+	}
 	if !(f.scale > 0 && f.scale <= 1) {
 		return c, fmt.Errorf("--scale is %v, but must be above 0 and at most 1", f.scale)
 	}
 	c.Scenario = c.Scenario.Scale(f.scale)
 	c.ProfileDir = f.profileDir
 	if f.together {
-		c.System = swarm.Skein{NoCarriers: f.noCarriers, Codec: fixture.NewSharedCodec(), KeeperMbit: f.keeperMbit}
+		c.System = swarm.Skein{NoCarriers: f.noCarriers, Codec: fixture.NewSharedCodec()}
 		return c, nil
 	}
 	c.System = swarm.Skein{}

@@ -21,6 +21,8 @@ type channelFacts struct {
 	Spans map[uint32][]span
 	// FirstGap is when an app was first told that something is given up, or never.
 	FirstGap int64
+	// Sizes holds, by Seq, the encoded size of each message, or zero if no phone has noted it.
+	Sizes []int32
 	// Kept says, by Seq, when each message that is known to be kept was so at the latest.
 	Kept map[uint32]int64
 }
@@ -52,7 +54,7 @@ type declaration struct {
 func (f *facts) channel(index, messages int) *channelFacts {
 	c := f.Channels[index]
 	if c == nil {
-		c = &channelFacts{FirstGap: never, Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
+		c = &channelFacts{FirstGap: never, Sizes: make([]int32, messages), Holdings: slices.Repeat(holdings{{first: never, always: never, anyone: never, steady: never}}, messages+1)}
 		if f.Channels == nil {
 			f.Channels = make(map[int]*channelFacts)
 		}
@@ -75,6 +77,9 @@ func (f *facts) merge(other *facts) {
 				min(our.first, h.first), min(our.always, h.always), min(our.anyone, h.anyone), min(our.steady, h.steady),
 				our.survives || h.survives, our.shared || h.shared,
 			}
+		}
+		for seq, bytes := range theirs.Sizes {
+			ours.Sizes[seq] = max(ours.Sizes[seq], bytes)
 		}
 		for seq, at := range theirs.Kept {
 			ours.keep(seq, at)
@@ -117,6 +122,9 @@ func (w *worker) gather() {
 		t := &w.threads[i]
 		c := f.channel(t.channel, t.messages)
 		w.markOwn(t)
+		for _, size := range t.sizes {
+			c.Sizes[size.seq] = max(c.Sizes[size.seq], size.bytes)
+		}
 		for life := range t.lives {
 			w.gatherHoldings(c, t, life, presence, remains && life == len(t.lives)-1)
 			if gaps := t.lives[life].gaps; len(gaps) > 0 {

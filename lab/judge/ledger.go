@@ -9,6 +9,8 @@ type ledger struct {
 	// excused is a set of Seqs. attempted and owed are sets of ranks: the messages for which send was
 	// called, and those that every remaining member must end up with.
 	excused, attempted, owed set
+	// bytes is the encoded size of all its messages.
+	bytes int64
 	// declared lists the declarations of missing that are about a known message.
 	declared []charge
 }
@@ -34,6 +36,9 @@ type charge struct {
 func (x *Examiner) newLedger(channel int) *ledger {
 	spec := &x.plan.Channels[channel]
 	c := &ledger{channelFacts: x.facts.Channels[channel], messages: spec.Messages(), backlog: spec.Backlog}
+	for _, bytes := range c.Sizes {
+		c.bytes += int64(bytes)
+	}
 	c.rank()
 	c.tracePasts()
 	c.excuse(x.options.Traced)

@@ -118,6 +118,11 @@ func (r *Recorder) Sent(now mono.Time, channel int, seq plan.Seq, ref uint64) {
 	r.note(now, opSent, channel, int64(seq), int64(ref))
 }
 
+// Encoded notes how many bytes a message takes when it is encoded by itself. It is enough if one phone says so.
+func (r *Recorder) Encoded(now mono.Time, channel int, seq plan.Seq, bytes int) {
+	r.note(now, opEncoded, channel, int64(seq), int64(bytes))
+}
+
 // Refused notes that send failed.
 func (r *Recorder) Refused(now mono.Time, channel int, seq plan.Seq) {
 	r.note(now, opRefused, channel, int64(seq), 0)

@@ -113,6 +113,7 @@ func (x *Examiner) wasHitDuring(node int, from, to int64) bool {
 func (w *worker) countSleep() {
 	total := &w.sheet.Tally
 	total.Keeping.PushWakes += w.pushWakes
+	w.countWakes()
 	for _, c := range w.lookCosts {
 		if !w.wasHit(c.look) {
 			total.WakeBytes.add(c.bytes)

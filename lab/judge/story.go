@@ -34,8 +34,15 @@ type thread struct {
 	stored, kept       []event
 	sends              map[uint32]*send
 	looks, keeperSyncs []look
+	sizes              []encodedSize
 	// lives has one entry, and one more for each time that the app was set back.
 	lives []life
+}
+
+// encodedSize is how many bytes a message takes when it is encoded by itself.
+type encodedSize struct {
+	seq   uint32
+	bytes int32
 }
 
 type event struct {
@@ -161,6 +168,10 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		return s.applySleep(code, args, at, t)
 	case opKept, opKeeperSync, opPushed, opPushWoke:
 		return s.applyKeeping(code, args, at, t)
+	case opEncoded:
+		if t.knows(args[0]) { // a damaged payload may name any Seq, and is counted where it is read
+			t.sizes = append(t.sizes, encodedSize{uint32(args[0]), int32(args[1])})
+		}
 	case opRepair:
 		if uint64(args[0]) < uint64(len(s.repairs)) {
 			s.repairs[args[0]] += args[2]

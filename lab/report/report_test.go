@@ -44,7 +44,7 @@ func TestShortfalls(t *testing.T) {
 
 func TestEveryTargetNamesAFigure(t *testing.T) {
 	for name := range loadTargets() {
-		for _, s := range Shortfalls(&Report{Name: name, Channels: make([]Channels, 5), Faults: make([]Fault, 3), Timeline: make([]Step, 1)}) {
+		for _, s := range Shortfalls(&Report{Name: name, Channels: make([]Channels, 5), Faults: make([]Fault, 3), Timeline: make([]Step, 200)}) {
 			if s.Value == Endless {
 				t.Errorf("%s: a report has no %s", name, s.Path)
 			}

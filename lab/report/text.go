@@ -36,7 +36,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(&text, "; short memories skipped %d deliveries", r.Skipped)
 	}
 	text.WriteString("\n")
-	for _, rows := range [][][]any{r.channelRows(), r.sleepRows(), r.keeperRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
+	for _, rows := range [][][]any{r.channelRows(), r.sleepRows(), r.wakeRows(), r.keeperRows(), r.faultRows(), r.trafficRows(), r.costRows()} {
 		writeTable(&text, rows)
 	}
 	r.writeVerdict(&text)
@@ -64,6 +64,18 @@ func (r *Report) channelRows() [][]any {
 			fmt.Sprintf("channels[%d]", i), c.WaitMS.P50, c.WaitMS.P99, c.WaitMS.P999, c.WaitMS.Max,
 			c.MemberP99MS, c.ConfirmMS.P50, c.ConfirmMS.P99, c.LiveShare.percent(),
 		})
+	}
+	return rows
+}
+
+func (r *Report) wakeRows() [][]any {
+	rows := [][]any{{"after a wake", "waking sends", "confirm p50, ms", "p99", "long catch-ups", "line share p10", "p50"}}
+	for i, c := range r.Channels {
+		if sends, shares := c.WokenConfirmMS, c.CatchUpLineShare; sends.Count > 0 || shares.Count > 0 {
+			rows = append(rows, []any{
+				fmt.Sprintf("channels[%d]", i), sends.Count, sends.P50, sends.P99, shares.Count, shares.P10.percent(), shares.P50.percent(),
+			})
+		}
 	}
 	return rows
 }

@@ -50,19 +50,20 @@ func Parse(data []byte) (*Scenario, error) {
 
 func readScenario(t *table) *Scenario {
 	return &Scenario{
-		Name:         get(t, "name", as[string]("a name in quotes"), "example"),
-		Seed:         get(t, "seed", as[int64]("a whole number"), 1),
-		Warmup:       get(t, "warmup", duration, 20*time.Second),
-		Duration:     need(t, "duration", duration),
-		Settle:       get(t, "settle", duration, 120*time.Second),
-		Participants: need(t, "participants", whole),
-		Introducers:  get(t, "introducers", whole, 3),
-		Keepers:      get(t, "keepers", whole, 0),
-		Phone:        child(t, "phone", readPhone),
-		Network:      child(t, "network", readNetwork),
-		Sleep:        child(t, "sleep", readSleep),
-		Channels:     children(t, "channels", readChannels),
-		Faults:       children(t, "faults", readFault),
+		Name:             get(t, "name", as[string]("a name in quotes"), "example"),
+		Seed:             get(t, "seed", as[int64]("a whole number"), 1),
+		Warmup:           get(t, "warmup", duration, 20*time.Second),
+		Duration:         need(t, "duration", duration),
+		Settle:           get(t, "settle", duration, 120*time.Second),
+		Participants:     need(t, "participants", whole),
+		Introducers:      get(t, "introducers", whole, 3),
+		Keepers:          get(t, "keepers", whole, 0),
+		KeeperUplinkMbit: get(t, "keeper_uplink_mbit", whole, DefaultKeeperUplinkMbit),
+		Phone:            child(t, "phone", readPhone),
+		Network:          child(t, "network", readNetwork),
+		Sleep:            child(t, "sleep", readSleep),
+		Channels:         children(t, "channels", readChannels),
+		Faults:           children(t, "faults", readFault),
 	}
 }
 

@@ -28,7 +28,7 @@ func TestDefaults(t *testing.T) {
 	const ms = time.Millisecond
 	want := &Scenario{
 		Name: "example", Seed: 1, Warmup: 20 * time.Second, Duration: time.Minute, Settle: 2 * time.Minute,
-		Participants: 10, Introducers: 3, Phone: Phone{5 * ms, 30 * time.Microsecond, 0},
+		Participants: 10, Introducers: 3, KeeperUplinkMbit: 1000, Phone: Phone{5 * ms, 30 * time.Microsecond, 0},
 		Network: Network{
 			LossIn: Range[float64]{0.1, 0.2}, Delay: Range[time.Duration]{10 * ms, 30 * ms}, Jitter: 10 * ms,
 			UplinkMbit: Range[float64]{10, 10}, DownlinkMbit: Range[float64]{30, 30},

@@ -199,7 +199,7 @@ func (a *app) read(ctx context.Context, node Node, c Channel) {
 		position, a.positions[c.Index] = d.Position, d.Position
 		a.overhead.Add(-int64(d.Size))
 		seq := a.script.Got(a.now(), c.Index, d.Payload)
-		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, ID: d.ID, Position: d.Position, Late: d.Late, Repeat: d.Repeat})
+		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, Size: int32(d.Size), ID: d.ID, Position: d.Position, Late: d.Late, Repeat: d.Repeat})
 		a.arm()
 	})
 	if ctx.Err() == nil {

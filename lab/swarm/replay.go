@@ -84,6 +84,9 @@ func (n entering) enter(e record.Event) {
 		marker := n.markers[e.Channel]
 		r.GotMarked(e.At, channel, e.Seq, marker.Next(e.ID.Height, e.Late, e.Repeat))
 		n.markers[e.Channel] = marker
+		if e.Size > 0 && e.Seq != plan.Corrupt {
+			r.Encoded(e.At, channel, e.Seq, int(e.Size))
+		}
 	case record.Stored:
 		r.Stored(e.At, channel, e.Seq)
 	case record.Confirmed:

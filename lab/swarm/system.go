@@ -71,6 +71,8 @@ type Phone struct {
 	Sleeps, Asleep bool
 	// Pass is the text of the fleet's, if there is one.
 	Pass string
+	// KeeperUplinkMbit is the uplink that a keeper is configured with.
+	KeeperUplinkMbit uint
 	// Addr returns the address at which a node starts.
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).

@@ -59,6 +59,7 @@ type setup struct {
 	MayLosePower         bool
 	Keeper               bool
 	Pass                 string
+	KeeperUplinkMbit     uint
 	Sleep                scenario.Sleep
 }
 
@@ -131,6 +132,7 @@ func (w *world) live(ctx context.Context, system System) error {
 		},
 		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
+	p.KeeperUplinkMbit = w.KeeperUplinkMbit
 	p.Pass, p.Stored, p.Pushed, p.Asleep = w.Pass, w.app.stored, w.app.pushed, w.StartsAsleep()
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }

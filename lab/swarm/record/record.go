@@ -61,6 +61,7 @@ type Event struct {
 	ByKeepers    bool // of Looked
 	Lost         bool // of Pushed
 	Phone        int32
+	Size         int32 // of Got: the encoded size of the message, or zero if the app was not told
 	ID           wire.ID
 	Position     Position
 }
