@@ -23,7 +23,7 @@ var (
 	ErrForbidden = policy.ErrForbidden
 	// ErrPartial means that a key's role was not set, or an invite not revoked, because this node may not know all that should stay.
 	// From [RedactAll] and [Admin.Redact] it means that the node has erased what it could, and that posts may remain.
-	// From [Admin.Invite] it means that the invite admits nobody if the node has been demoted.
+	// From [Admin.Invite] it means that no invite was made, because the node cannot tell whether it is still a moderator.
 	ErrPartial = moderate.ErrPartial
 	// ErrUnknownInvite means that the node knows no invite with a key.
 	ErrUnknownInvite = policy.ErrUnknownInvite
@@ -59,14 +59,34 @@ func (a Admin) sign(ctx context.Context, draft moderate.Drafter) error {
 
 // Invite makes an invite that gives the role [Writer] or [Reader] to any number of keys, until it is revoked.
 //
-// A demoted moderator's invite admits nobody. So if the channel has other members, and no member or keeper can be asked
-// whether this node is still a moderator, the call returns the invite together with [ErrPartial]. The owner needs no such check.
+// A demoted moderator's invite admits nobody. So if the channel has other members, the call first asks a member or keeper
+// whether this node is still a moderator. With nobody in reach it makes no invite, and fails with [ErrPartial]:
+// [Admin.InviteOffline] overrides that. The owner needs no such check.
 func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
+	m := &moderator{Admin: a, ctx: ctx}
+	err := m.Look(func(s policy.Signer) error { // a call that is not allowed fails without the wait
+		_, err := s.Invite(wire.Key{}, record.Role(role))
+		return err
+	})
+	if err != nil {
+		return Invite{}, err
+	}
+	switch known, err := m.learnRole(); {
+	case err != nil:
+		return Invite{}, err
+	case !known:
+		return Invite{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: it has made no invite, since nobody in reach can confirm that it is still a moderator", ErrPartial))
+	}
+	return a.InviteOffline(ctx, role)
+}
+
+// InviteOffline is [Admin.Invite] without the check, so it needs no network. If the owner has demoted this node and it has
+// not heard of that, the call succeeds and the invite admits nobody.
+func (a Admin) InviteOffline(ctx context.Context, role Role) (Invite, error) {
 	var seed [ed25519.SeedSize]byte
 	rand.Read(seed[:])
 	key, inv := wire.KeyOf(ed25519.NewKeyFromSeed(seed[:])), a.channel.Invite()
-	m := &moderator{Admin: a, ctx: ctx}
-	err := m.Sign(func(s policy.Signer) ([]record.Draft, error) { return s.Invite(key, record.Role(role)) })
+	err := a.sign(ctx, func(s policy.Signer) ([]record.Draft, error) { return s.Invite(key, record.Role(role)) })
 	if err != nil {
 		return Invite{}, err
 	}
@@ -81,10 +101,7 @@ func (a Admin) Invite(ctx context.Context, role Role) (Invite, error) {
 			return nil
 		})
 	}
-	if err := cmp.Or(err, inv.Check()); err != nil {
-		return inv, err
-	}
-	return inv, m.confirmRole()
+	return inv, cmp.Or(err, inv.Check())
 }
 
 func (a Admin) move(introducers []string) error {

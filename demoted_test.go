@@ -38,6 +38,40 @@ func TestCallsOfAModeratorThatHasNotHeardOfItsDemotion(t *testing.T) {
 	}
 }
 
+func TestRetriesOfAnOfflineModeratorLeaveNoRecordsBehind(t *testing.T) {
+	t.Parallel()
+	mod := FoundOwned(t)
+	Join(t, mod.Invite()).Say("hello")
+	post := mod.Hear(1)[0].Post
+	mod.Node.Sleep()
+	for range 2 {
+		_, err := mod.Admin().Invite(Context(t), skein.Writer)
+		wantRefusal(t, "an invite with nobody in reach", err, skein.ErrPartial)
+		wantRefusal(t, "a redaction with nobody in reach", mod.Admin().Redact(Context(t), post), skein.ErrPartial)
+	}
+	if invites, owed := len(Must(mod.Invites())), mod.Status().Owed; invites != 1 || owed != 1 {
+		t.Errorf("it has %d invites and owes %d records, want the first invite and one redaction", invites, owed)
+	}
+	Must(mod.AsOwner(OwnerKey).Invite(Context(t), skein.Writer))
+	Check(mod.AsOwner(OwnerKey).Redact(Context(t), skein.PostID{1}))
+}
+
+func TestAnEarlierAnswerOfTheKeepersDoesNotConfirmARole(t *testing.T) {
+	t.Parallel()
+	ctx, fleet, mod := Context(t), StartFleet(t, ""), FoundOwned(t)
+	Check(mod.AttachFleet(ctx, fleet.Pass))
+	post := Must(mod.Submit(ctx, "", []byte("hello"))).Post
+	Must(mod.Admin().Invite(ctx, skein.Writer))
+	Check(mod.Admin().Redact(ctx, post))
+	Must(mod.SyncBy(ctx, skein.ByKeepers))
+	for _, keeper := range fleet.Keepers {
+		Check(keeper.Close())
+	}
+	wantRefusal(t, "a repeated redaction", mod.Admin().Redact(ctx, post), skein.ErrPartial)
+	_, err := mod.Admin().Invite(ctx, skein.Writer)
+	wantRefusal(t, "an invite", err, skein.ErrPartial)
+}
+
 func TestAnOptionThatACallWouldIgnoreIsRefused(t *testing.T) {
 	t.Parallel()
 	ctx, mod := Context(t), FoundOwned(t)

@@ -65,31 +65,45 @@ func (m *moderator) stillSigns(signer policy.Signer) error {
 
 // confirmRole follows a call that has signed without catching up. If the owner has demoted this node meanwhile, those records are
 // void at every other member. So the call succeeds only once the node has compared its records with others' and is still a moderator.
-// The owner cannot be demoted, and a node that knows no other member has nobody to ask.
 func (m *moderator) confirmRole() error {
-	needless, self := m.caughtUp, m.Key()
-	err := m.Look(func(signer policy.Signer) error {
-		needless = needless || signer.IsOwner() || !slices.ContainsFunc(signer.State().Members(), func(other policy.Member) bool { return other.Key != self })
-		return nil
-	})
-	if err != nil || needless {
-		return err
-	}
-	compared := m.channel.compareRecords(m.ctx)
-	if err := m.Look(m.stillSigns); err != nil || compared {
+	known, err := m.learnRole()
+	if err = cmp.Or(err, m.Look(m.stillSigns)); err != nil || known {
 		return err
 	}
 	return fmt.Errorf("%w: the call has taken effect on this node, but nobody in reach can confirm that it is still a moderator; repeat the call online", ErrPartial)
 }
 
-// compareRecords waits for the records of two keepers, or of all neighbours if there are no keepers. Once catchUpWait is over,
+// learnRole fetches the records of others, which would include this node's demotion, and reports whether it has got them.
+// The owner cannot be demoted, and a node that knows no other member has nobody to ask. It fails if the node is no moderator.
+func (m *moderator) learnRole() (known bool, err error) {
+	needless, self := m.caughtUp, m.Key()
+	err = m.Look(func(signer policy.Signer) error {
+		needless = needless || signer.IsOwner() || !slices.ContainsFunc(signer.State().Members(), func(other policy.Member) bool { return other.Key != self })
+		return nil
+	})
+	if err != nil || needless {
+		return needless, err
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, m.within(catchUpWait))
+	defer cancel()
+	known = m.channel.compareRecords(ctx)
+	return known, m.Look(func(policy.Signer) error { return nil })
+}
+
+// within shortens a wait, if need be, so that the call has time left before its deadline for what follows.
+func (m *moderator) within(wait time.Duration) time.Duration {
+	if deadline, bounded := m.ctx.Deadline(); bounded {
+		return min(wait, time.Until(deadline)/4*3)
+	}
+	return wait
+}
+
+// compareRecords waits for the records of two keepers, or of all neighbours if there are no keepers. Once ctx has ended,
 // one neighbour's will do. It reports whether the node has got any of those.
 func (c *Channel) compareRecords(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
-	defer cancel()
-	_, err := c.beginSync()
+	ticket, err := c.beginSync()
 	for ; err == nil && ctx.Err() == nil; time.Sleep(leaverPoll) {
-		if query(c, (*engine.Channel).RecordsCompared) {
+		if query(c, func(inner *engine.Channel) bool { return inner.RecordsCompared(ticket) }) {
 			return true
 		}
 	}
@@ -130,10 +144,7 @@ func (m *moderator) AsksOnly(key wire.Key) bool {
 }
 
 func (m *moderator) CatchUp(joins bool) error {
-	c, wait := m.channel, longCatchUpWait
-	if deadline, bounded := m.ctx.Deadline(); bounded { // the call needs time for what it does without a Sync
-		wait = min(wait, time.Until(deadline)/4*3)
-	}
+	c, wait := m.channel, m.within(longCatchUpWait)
 	ctx, cancel := context.WithTimeout(m.ctx, wait)
 	defer cancel()
 	_ = c.with(func(now mono.Time) error {

@@ -56,13 +56,12 @@ func TestInvitesGiveRolesWithNoModeratorOnline(t *testing.T) {
 	writer.Say("hello")
 	mod.Hear(1)
 	Check(mod.Pause())
-	inv, err := mod.Admin().Invite(ctx, skein.Reader)
-	wantRefusal(t, "an invite by a node that cannot check that it is still a moderator", err, skein.ErrPartial) // the invite works all the same
+	inv := Must(mod.Admin().InviteOffline(ctx, skein.Reader))
 	inv.Members = writer.Invite().Members
 	reader := Join(t, Must(skein.ParseInvite(inv.String())))
 	awaitShown(t, []string{"hello"}, reader)
 
-	_, err = reader.Send(ctx, "", []byte("no"))
+	_, err := reader.Send(ctx, "", []byte("no"))
 	wantRefusal(t, "a reader's send", err, skein.ErrForbidden)
 	wantRefusal(t, "a writer's ban", writer.Admin().SetRole(ctx, reader.Node.Key(), skein.None), skein.ErrForbidden)
 	wantRefusal(t, "a writer's introducers", writer.SetIntroducers("127.0.0.1:9"), skein.ErrForbidden)

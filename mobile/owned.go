@@ -109,14 +109,22 @@ func (c *Channel) Admin(ownerKey string) (*Admin, error) {
 // Invitation is an invite's text, and the key by which it is revoked.
 type Invitation struct{ Text, Key string }
 
-// Invite makes an invite for writers or readers.
-func (a *Admin) Invite(role string) (*Invitation, error) {
+// Invite makes an invite for writers or readers. It fails with the code partial if nobody in reach can confirm that the node
+// is still a moderator.
+func (a *Admin) Invite(role string) (*Invitation, error) { return invitation(a.admin.Invite, role) }
+
+// InviteOffline makes one without that check. It admits nobody if the node has been demoted.
+func (a *Admin) InviteOffline(role string) (*Invitation, error) {
+	return invitation(a.admin.InviteOffline, role)
+}
+
+func invitation(invite func(context.Context, skein.Role) (skein.Invite, error), role string) (*Invitation, error) {
 	var args arguments
 	parsed := args.role(role)
 	if args.err != nil {
 		return nil, coded(args.err)
 	}
-	inv, err := a.admin.Invite(context.Background(), parsed)
+	inv, err := invite(context.Background(), parsed)
 	if err != nil {
 		return nil, coded(err)
 	}

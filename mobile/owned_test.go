@@ -42,3 +42,20 @@ func TestModeration(t *testing.T) {
 		t.Errorf("the banned keys are %s", banned)
 	}
 }
+
+func TestAnInviteWithNobodyInReach(t *testing.T) {
+	t.Parallel()
+	node := Must(mobile.Open(t.TempDir(), Loopback))
+	defer node.Close()
+	admin := Must(Must(node.CreateOwned("", "club", "", strings.Repeat("5a", 32))).Admin(""))
+	bob := Join(t, Must(skein.ParseInvite(Must(admin.Invite("writer")).Text)))
+	bob.Say("hello")
+	bob.Confirm()
+	node.Sleep()
+	if _, err := admin.Invite("reader"); err == nil || mobile.ErrorCode(err.Error()) != "partial" {
+		t.Fatalf("got %v, want partial", err)
+	}
+	invite := Must(skein.ParseInvite(Must(admin.InviteOffline("reader")).Text))
+	invite.Members = bob.Invite().Members
+	Join(t, invite).Hear(1)
+}

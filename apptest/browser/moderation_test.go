@@ -28,6 +28,22 @@ func (b tab) setRole(role string) {
 	b.click("#role-dialog .primary")
 }
 
+func TestAModeratorWithNobodyInReachGetsAnInviteAndItsCondition(t *testing.T) {
+	t.Parallel()
+	ctx, founder, n := Context(t), FoundOwned(t), startNode(t)
+	n.call("POST /v1/join", fmt.Sprintf(`{"invite": "%v"}`, founder.Invite()))
+	b := openTab(t, n.link())
+	b.shows("#state", "up to date")
+	Check(founder.AsOwner(OwnerKey).SetRole(ctx, n.key(), skein.Moderator, skein.Keep()))
+	b.shows("[data-role=moderator] #invite", "Invite")
+	founder.Stop()
+	b.click("#invite")
+	writers := b.invite("")
+	b.click("#invite-reader")
+	b.invite(writers)
+	b.shows("#invite-right", "can read the channel, unless the owner has demoted you")
+}
+
 func TestAModeratorRemovesBansAndAppoints(t *testing.T) {
 	t.Parallel()
 	b := openTab(t, startNode(t).link())

@@ -97,6 +97,10 @@ func (r *Room) invite(ctx context.Context, name string) error {
 		return err
 	}
 	inv, err := r.admin().Invite(ctx, role)
+	if errors.Is(err, skein.ErrPartial) {
+		r.Note("nobody in reach can confirm that you are still a moderator; if you have been demoted, this invite admits nobody")
+		inv, err = r.admin().InviteOffline(ctx, role)
+	}
 	if err == nil {
 		r.Note("invite [%.*s]: %v", keyDigits, inv.Key(), inv)
 	}

@@ -46,3 +46,15 @@ func TestAMessageThatComesToStandIsShownLate(t *testing.T) {
 	}
 	out.Await(t, `^\(late\) \[\w+\]: hello\n$`)
 }
+
+func TestAnInviteWithNobodyInReachIsShownWithItsCondition(t *testing.T) {
+	t.Parallel()
+	ann := FoundOwned(t)
+	Join(t, ann.Invite()).Say("hello")
+	ann.Hear(1)
+	Check(ann.Pause())
+	var notes Output
+	room := Room{Channel: ann.Channel, Console: Console{Notes: &notes}}
+	Check(room.invite(Context(t), "reader"))
+	notes.Await(t, `(?s)if you have been demoted.*skein2`)
+}

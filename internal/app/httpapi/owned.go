@@ -96,7 +96,8 @@ func listInvites(w http.ResponseWriter, _ *http.Request, c *skein.Channel) error
 func createInvite(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	var body struct {
 		acting
-		Role *skein.Role `json:"role"`
+		Role    *skein.Role `json:"role"`
+		Partial bool        `json:"partial"`
 	}
 	admin, err := body.decodeInto(w, r, c, &body)
 	if err != nil {
@@ -105,7 +106,11 @@ func createInvite(w http.ResponseWriter, r *http.Request, c *skein.Channel) erro
 	if body.Role == nil {
 		return errNoRole
 	}
-	inv, err := admin.Invite(r.Context(), *body.Role)
+	invite := admin.Invite
+	if body.Partial {
+		invite = admin.InviteOffline
+	}
+	inv, err := invite(r.Context(), *body.Role)
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,7 @@ func Admin(c *skein.Channel, ownerKey string) (skein.Admin, error) {
 }
 
 // liveInvite is [skein.Channel.Invite]. If that has been revoked, a moderator makes a new one for writers.
+// Either way it asks nobody, so it works offline.
 func liveInvite(c *skein.Channel) (skein.Invite, error) {
 	switch inv, status := c.Invite(), c.Status(); {
 	case inv.Owner() == status.Owner:
@@ -48,5 +49,5 @@ func liveInvite(c *skein.Channel) (skein.Invite, error) {
 	case status.Role < skein.Moderator:
 		return inv, fmt.Errorf("%w: the invite that this node joined by has been revoked; ask a moderator for another", skein.ErrForbidden)
 	}
-	return c.Admin().Invite(context.Background(), skein.Writer)
+	return c.Admin().InviteOffline(context.Background(), skein.Writer)
 }

@@ -4,11 +4,11 @@ import "kestrel.example/skein/internal/format/record"
 
 // These two follow a call of Sync in an owned channel. Unlike its end they need no messages, and they leave out the joins.
 
-// RecordsCompared reports whether the member has compared its present records with two keepers', or with all its neighbours'
-// if the channel has no keepers.
-func (c *Channel) RecordsCompared() bool {
-	if c.visitor != nil {
-		return c.visitor.RecordsKept()
+// RecordsCompared reports whether the member has compared its records since that call: with two keepers', or with all its
+// neighbours' if the channel had no keepers.
+func (c *Channel) RecordsCompared(t Ticket) bool {
+	if t.AskedKeepers() && c.visitor != nil {
+		return c.visitor.RecordsCompared(t.keepers)
 	}
 	return c.owned.Papers().Synced(record.OfJoins)
 }

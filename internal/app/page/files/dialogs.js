@@ -114,11 +114,21 @@ function showInvite(fetch) {
   $("invite-text").value = "";
   say("invite-right", "…");
   attempt(async (signal) => {
-    const { invite, role } = await fetch(shown.subject.id, signal);
-    say("invite-right", `Whoever has this can ${role === "reader" ? "read" : "read and write"} the channel.`);
+    const { invite, role, unchecked } = await fetch(shown.subject.id, signal);
+    const condition = unchecked ? ", unless the owner has demoted you. Nobody is in reach to confirm that you are still a moderator" : "";
+    say("invite-right", `Whoever has this can ${role === "reader" ? "read" : "read and write"} the channel${condition}.`);
     $("invite-text").value = invite;
     $("invite-text").select();
   }).then(() => { $("invite-dialog").querySelector(".primary").disabled = !$("invite-text").value; });
+}
+
+/** Makes a new invite. If the node cannot check that it is still a moderator, it makes one all the same, marked as unchecked. */
+function makeInvite(id, role, signal) {
+  const request = (partial) => call("POST", `/channels/${id}/invites`, { body: JSON.stringify({ role, partial }), timeout: ASK_MS, signal });
+  return request(false).catch(async (error) => {
+    if (error.code !== "partial") throw error;
+    return { ...await request(true), unchecked: true };
+  });
 }
 
 /** Connects the dialogs. current returns the open channel, entered gets one that was made or joined, and changed follows the rest. */
@@ -151,6 +161,6 @@ export function startDialogs(current, entered, changed) {
     showInvite((id, signal) => call("GET", `/channels/${id}/invite`, { signal }));
   };
   for (const role of ["writer", "reader"]) {
-    $(`invite-${role}`).onclick = () => showInvite((id, signal) => call("POST", `/channels/${id}/invites`, { body: JSON.stringify({ role }), signal }));
+    $(`invite-${role}`).onclick = () => showInvite((id, signal) => makeInvite(id, role, signal));
   }
 }
