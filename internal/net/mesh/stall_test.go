@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -28,5 +29,39 @@ func TestAStallIsNoQueueAtEitherEnd(t *testing.T) {
 		if inward := pass(&near, &far, way, 0); outward != want || inward != want {
 			t.Errorf("packets held for %v show queues of %v and %v, want %v", held, outward, inward, want)
 		}
+	}
+}
+
+func TestADialThroughATunnelSendsOneHelloInARoundTrip(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	far, near, hellos := w.phone(link.Public), w.phone(link.Public), 0
+	far.delay, near.delay = 0, 190*time.Millisecond
+	near.node.SetStall(500 * time.Millisecond)
+	w.loss, w.tap = 0, func(from *host, _ netip.AddrPort, data []byte) {
+		if from == near && link.Kind(data[0]) == link.KindHello {
+			hellos++
+		}
+	}
+	far.join(0)
+	m := near.join(0, far)
+	if w.run(time.Second); m.ups != 1 || hellos != 1 {
+		t.Errorf("%d links took %d hellos", m.ups, hellos)
+	}
+}
+
+func TestADialBeginsAgainAsSoonAsATunnelHasOpened(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	far, near := w.phone(link.Public), w.phone(link.Public)
+	far.delay, near.delay, w.loss = 0, 20*time.Millisecond, 0
+	near.node.SetStall(500 * time.Millisecond)
+	w.cut = func(_, _ *host) bool { return true }
+	far.join(0)
+	m := near.join(0, far)
+	w.run(100 * time.Millisecond)
+	w.cut = nil
+	near.node.NetworkChanged(w.now)
+	near.schedule()
+	if w.run(100 * time.Millisecond); m.ups != 1 {
+		t.Error("there is no link after two round trips")
 	}
 }

@@ -95,6 +95,8 @@ type Endpoint struct {
 	held int
 	// trip is the round trip that a caller last had, which is the best guess for a new one.
 	trip time.Duration
+	// stall is what SetStall was last told.
+	stall time.Duration
 
 	timers  ranked.Queue[*timer]
 	serial  uint64

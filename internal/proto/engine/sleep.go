@@ -100,6 +100,9 @@ func (n *Node) lostTouch(now mono.Time) {
 		c.emit(Event{Kind: StatusChanged})
 	}
 	n.hangUp(now)
+	if n.endpoint != nil || n.mesh.Stall() > 0 { // the next sessions may go through a tunnel, or no longer
+		n.sessions().SetStall(n.mesh.Stall())
+	}
 }
 
 func (c *Channel) lostTouch(now mono.Time) {
