@@ -1,0 +1,100 @@
+// Command goodput measures goodput against offered load on real nodes, for several builds of skein-lab in turn.
+// It prints a line of CSV for each run and draws a plot. bench/README.md describes the columns.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// build is one skein-lab program under test.
+type build struct{ name, path string }
+
+// sweep is the whole experiment: every build at every rate, on seeds 1 to repeats.
+type sweep struct {
+	builds  []build
+	rates   []int
+	repeats int
+	load    workload
+	folder  string
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	s, err := parseFlags()
+	if err == nil {
+		err = s.run(ctx)
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "goodput:", err)
+		os.Exit(1)
+	}
+}
+
+func parseFlags() (sweep, error) {
+	var s sweep
+	rates := flag.String("rates", "100,200,300,600,900", "the offered loads, in `messages` a second")
+	flag.IntVar(&s.repeats, "repeats", 3, "runs of each build at each rate")
+	flag.IntVar(&s.load.phones, "phones", 240, "members of the channel")
+	flag.DurationVar(&s.load.warmup, "warmup", 20*time.Second, "time before the load")
+	flag.DurationVar(&s.load.duration, "duration", 30*time.Second, "how long the load lasts")
+	flag.DurationVar(&s.load.settle, "settle", 3*time.Minute, "time after the load by which everything must have arrived")
+	flag.StringVar(&s.folder, "out", "goodput", "the `folder` for scenarios, reports and goodput.svg")
+	flag.Parse()
+	for text := range strings.SplitSeq(*rates, ",") {
+		rate, err := strconv.Atoi(text)
+		if err != nil || rate <= 0 {
+			return s, fmt.Errorf("-rates: %q is not a positive whole number", text)
+		}
+		s.rates = append(s.rates, rate)
+	}
+	for _, arg := range flag.Args() {
+		name, path, ok := strings.Cut(arg, "=")
+		if !ok {
+			return s, fmt.Errorf("%q is not of the form NAME=/path/to/skein-lab", arg)
+		}
+		s.builds = append(s.builds, build{name, path})
+	}
+	if len(s.builds) == 0 || s.repeats < 1 {
+		return s, errors.New("nothing to run; usage: goodput [flags] NAME=/path/to/skein-lab NAME=/path/to/other")
+	}
+	return s, nil
+}
+
+// run alternates the builds, so that a change in the machine's speed affects all alike. A run that breaks a promise does not
+// end the sweep, but makes it fail at the end.
+func (s sweep) run(ctx context.Context) error {
+	if err := os.MkdirAll(s.folder, 0o750); err != nil {
+		return err
+	}
+	fmt.Println("build,seed,rate,offered_per_s,goodput_per_s,backlog,drain_s,confirm_p99_ms,refused,lost,promises_held")
+	results := map[string][]result{}
+	var broken []error
+	for seed := 1; seed <= s.repeats; seed++ {
+		for _, rate := range s.rates {
+			for _, b := range s.builds {
+				name := fmt.Sprintf("%s-rate%d-seed%d", b.name, rate, seed)
+				r, err := s.load.measure(ctx, b.path, filepath.Join(s.folder, name), rate, seed)
+				if err != nil {
+					return fmt.Errorf("%s: %w", name, err)
+				}
+				fmt.Printf("%s,%d,%d,%.0f,%.0f,%.0f,%.0f,%v,%d,%d,%t\n", b.name, seed, rate, r.offered, r.goodput, r.backlog, r.drain,
+					r.report.Channels[0].ConfirmMS.P99, r.report.Refused, r.report.Promises.Lost, !r.report.Broken())
+				results[b.name] = append(results[b.name], r)
+				if r.report.Broken() {
+					broken = append(broken, fmt.Errorf("%s broke a promise", name))
+				}
+			}
+		}
+	}
+	return errors.Join(draw(filepath.Join(s.folder, "goodput.svg"), s.builds, results), errors.Join(broken...))
+}
