@@ -31,8 +31,8 @@ type guest struct {
 	*stream
 	hello fingerprint
 	key   wire.Key
-	// counted is its part of the endpoint's held bytes.
-	counted int
+	// counted is its part of the endpoint's held bytes, and countedUnsent its part of the unsent ones.
+	counted, countedUnsent int
 	// unproved is true until a packet has shown that the caller gets what is sent to its address. Meanwhile hellos counts those that wait for an answer.
 	unproved bool
 	hellos   int
@@ -166,8 +166,9 @@ func (g *guest) step(now mono.Time) mono.Time {
 	endAt := g.heardAt.Add(guestIdle)
 	held := g.queued + g.assembling
 	e.held, g.counted = e.held+held-g.counted, held
+	e.unsent, g.countedUnsent = e.unsent+g.queued-g.countedUnsent, g.queued
 	if g.ended = g.broken || now >= endAt || held > maxHeld || held > fairHeld && e.held > maxHeldByAll; g.ended {
-		e.held -= held
+		e.held, e.unsent = e.held-held, e.unsent-g.queued
 		delete(e.guests, g.hello.session)
 		g.sender, g.receiver = sender{}, receiver{} // a request that waits may keep the guest for long
 		return mono.Never

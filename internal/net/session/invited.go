@@ -48,8 +48,9 @@ func (e *Endpoint) expects(now mono.Time, from netip.AddrPort) bool {
 // Addr returns the address that the request has come from.
 func (r Request) Addr() netip.AddrPort { return r.guest.addr }
 
-// Held returns how many bytes wait in the buffers of the server's sessions.
-func (e *Endpoint) Held() int { return e.held }
+// Held returns how many bytes of answers wait to be sent in the server's sessions. It leaves out what they have
+// received, since a session keeps its last few segments for as long as it lasts, to rebuild a lost one from parity.
+func (e *Endpoint) Held() int { return e.unsent }
 
 // Dismiss ends the sessions of those that were invited.
 func (e *Endpoint) Dismiss() {

@@ -93,6 +93,8 @@ type Endpoint struct {
 	handshakes, turnedAway uint64
 	// held counts the bytes in the buffers of all guests.
 	held int
+	// unsent is the part of those that waits to be sent. The rest has been received.
+	unsent int
 	// trip is the round trip that a caller last had, which is the best guess for a new one.
 	trip time.Duration
 	// stall is what SetStall was last told.

@@ -205,13 +205,14 @@ func (s *Syncer) meet(now mono.Time, q *question) {
 
 // repeat begins another round. If only the status waits for a witness, it does so only among a few members that are all
 // there, and otherwise lets the time pass. Rounds by all the members of a new, busy channel would feed a jam.
+// In a channel with keepers a member has few links however many members there are, so the census decides what "a few" is.
 func (s *Syncer) repeat(now mono.Time) {
 	dialUntil := s.linkedAt.Add(longDial)
 	s.repeatAt = mono.Never
 	switch forStatus := s.doubt == NoWitness && s.demanded <= s.vouched; {
 	case forStatus && now >= dialUntil:
 		s.assured, s.doubt = true, NoDoubt
-	case forStatus && (s.member.Unreached() || len(s.member.Peers()) > maxAsked):
+	case forStatus && (s.member.KeptMembers() > maxAsked || s.member.Unreached() || len(s.member.Peers()) > maxAsked):
 		s.repeatAt = dialUntil
 	default:
 		s.Request(now)

@@ -32,6 +32,8 @@ type Member interface {
 	// Peers returns the links that are up, oldest first. Unreached reports whether further known members are being dialled.
 	Peers() []*mesh.Peer
 	Unreached() bool
+	// KeptMembers returns about how many members the channel has if it has keepers, and otherwise 0.
+	KeptMembers() int
 	// Everyone reports whether the neighbours are all the other members that anybody names. That is sure for a witness, or once the introducers have been heard.
 	Everyone() (all, sure bool)
 	// AbsentAmong reports whether each absent member had one of those links. That is known once the neighbours and introducers have named theirs.

@@ -41,6 +41,7 @@ func (t *teller) Floor() uint64                              { return 0 }
 func (t *teller) Delivered(id wire.ID) bool                  { return t.had[id] || slices.Contains(t.heads, id) }
 func (t *teller) Settled(id wire.ID) bool                    { return t.Delivered(id) }
 func (t *teller) Unreached() bool                            { return t.unreached }
+func (t *teller) KeptMembers() int                           { return 0 }
 func (t *teller) AskIntroducers()                            {}
 func (t *teller) Everyone() (all, sure bool)                 { return !t.unreached && !t.crowd, true }
 func (t *teller) Public() bool                               { return t.public }
