@@ -92,7 +92,18 @@ const mostLookedThrough = 512
 
 // Gaps returns what parked bundles wait for, in ascending order. Each watches only a few of its cites at a time, and a brief waker
 // would need a whole search for each few. So once keepers have denied it an ID, all are listed.
+//
+// It leaves out the IDs at which a stretch of a refill has just ended. A visit would otherwise go on fetching that history
+// before the commit has stored them as gaps, and would do so ahead of the news.
 func (h *Horizon) Gaps() []wire.ID {
+	gaps := h.awaited()
+	for _, w := range h.store.Unapplied() {
+		gaps = slices.DeleteFunc(slices.Clone(gaps), func(id wire.ID) bool { return slices.Contains(w.Cited, id) })
+	}
+	return gaps
+}
+
+func (h *Horizon) awaited() []wire.ID {
 	if len(h.settings.Waits.Denied) == 0 || h.graph.Copies() > mostLookedThrough {
 		return h.graph.Gaps()
 	}

@@ -2,12 +2,14 @@ package horizon_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/causal"
 	"kestrel.example/skein/internal/proto/holdings/holdingstest"
 	"kestrel.example/skein/internal/proto/horizon"
 	"kestrel.example/skein/internal/store"
@@ -80,5 +82,18 @@ func TestAGiveUpUnderTheStartIsNotToldAsTrimming(t *testing.T) {
 	m.Store.ApplyWaiver()
 	if got := h.Stance(id, false, nil); got != frame.Passed {
 		t.Fatalf("its stance is %d", got)
+	}
+}
+
+func TestAVisitDoesNotFetchPastTheEndOfAStretch(t *testing.T) {
+	m, h := newHorizon(t)
+	end := []wire.ID{m.Write().ID}
+	m.Check(m.Graph.Add(m.Write(end...), causal.Origin{}))
+	if got := h.Gaps(); !slices.Equal(got, end) {
+		t.Fatalf("the parked bundle waits for %v", got)
+	}
+	m.Store.Waive(store.Waiver{Gaps: end, Cited: end})
+	if got := h.Gaps(); len(got) > 0 {
+		t.Fatalf("while the next gap is being stored, a visit would fetch %v", got)
 	}
 }
