@@ -30,6 +30,8 @@ type Hooks struct {
 	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call
 	// the node.
 	Observe func(engine.Event)
+	// BundleMeter is told what becomes of the bundle bytes that arrive.
+	BundleMeter engine.BundleMeter
 	// Gateway, if set, takes a keeper's pushes.
 	Gateway push.Gateway
 	// Keeping gets a keeper's engine before it starts. Only Observe may use it later, and only to read.

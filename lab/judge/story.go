@@ -25,6 +25,8 @@ type story struct {
 	lookCosts []lookCost
 	pushes    []push
 	pushWakes int64
+	// discarded counts the bundle bytes that its sessions threw away.
+	discarded int64
 }
 
 // thread is the part of a story that lies in one channel.
@@ -35,6 +37,7 @@ type thread struct {
 	sends              map[uint32]*send
 	looks, keeperSyncs []look
 	sizes              []encodedSize
+	bundleBytes        bundleBytes
 	// lives has one entry, and one more for each time that the app was set back.
 	lives []life
 }
@@ -86,7 +89,7 @@ type second struct{ up, down, packets int64 }
 // read replaces s with the story of a node.
 func (s *story) read(node int, log []byte) error {
 	s.node, s.garbled, s.missing, s.cpu, s.rss = node, 0, nil, 0, 0
-	s.naps, s.sleptAt, s.lookCosts, s.pushes, s.pushWakes = nil, nil, nil, nil, 0
+	s.naps, s.sleptAt, s.lookCosts, s.pushes, s.pushWakes, s.discarded = nil, nil, nil, nil, 0, 0
 	s.traffic = append(s.traffic[:0], make([]second, s.seconds)...)
 	s.repairs = append(s.repairs[:0], make([]int64, len(s.plan.Scenario.Faults))...)
 	channels := s.plan.ChannelsOf(node)
@@ -172,6 +175,13 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		if t.knows(args[0]) { // a damaged payload may name any Seq, and is counted where it is read
 			t.sizes = append(t.sizes, encodedSize{uint32(args[0]), int32(args[1])})
 		}
+	case opBundleBytes:
+		if t == nil {
+			return false
+		}
+		t.bundleBytes.add(bundleBytes{args[0], args[1]})
+	case opDiscarded:
+		s.discarded += args[0]
 	case opRepair:
 		if uint64(args[0]) < uint64(len(s.repairs)) {
 			s.repairs[args[0]] += args[2]

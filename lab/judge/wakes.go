@@ -86,10 +86,10 @@ func (w *worker) countCatchUp(t *thread, woke, sleepsAgain int64) {
 	c := w.ledgers[t.channel]
 	w.times = w.hadSince(t, t.lifeAt(woke), w.times)
 	behind, caughtUp := int64(0), woke
-	for i := range c.Sends {
-		s := &c.Sends[i]
-		if s.Author != w.node && c.Holdings[s.Seq].first <= woke && w.times[s.Seq] > woke && !c.excused.has(s.Seq) {
-			behind, caughtUp = behind+int64(c.Sizes[s.Seq]), max(caughtUp, w.times[s.Seq])
+	for seq := range uint32(c.messages) {
+		existed := int(seq) < c.backlog || c.Holdings[seq].first <= woke
+		if existed && w.times[seq] > woke && t.sends[seq] == nil && !c.excused.has(seq) {
+			behind, caughtUp = behind+int64(c.Sizes[seq]), max(caughtUp, w.times[seq])
 		}
 	}
 	end := min(caughtUp, sleepsAgain, micros(w.plan.Scenario.Deadline()))
@@ -97,9 +97,9 @@ func (w *worker) countCatchUp(t *thread, woke, sleepsAgain int64) {
 		return
 	}
 	var fresh int64
-	for i := range c.Sends {
-		if s := &c.Sends[i]; s.Author != w.node && woke < w.times[s.Seq] && w.times[s.Seq] <= end {
-			fresh += int64(c.Sizes[s.Seq])
+	for seq := range uint32(c.messages) {
+		if woke < w.times[seq] && w.times[seq] <= end && t.sends[seq] == nil {
+			fresh += int64(c.Sizes[seq])
 		}
 	}
 	capacity := w.plan.Link(w.node).Downlink / 8 * asDuration(end-woke).Seconds()

@@ -58,11 +58,11 @@ func writeTable(text *strings.Builder, rows [][]any) {
 }
 
 func (r *Report) channelRows() [][]any {
-	rows := [][]any{{"wait, ms", "p50", "p99", "p99.9", "max", "members' p99", "confirm p50", "p99", "live"}}
+	rows := [][]any{{"wait, ms", "p50", "p99", "p99.9", "max", "members' p99", "confirm p50", "p99", "live", "wasted"}}
 	for i, c := range r.Channels {
 		rows = append(rows, []any{
 			fmt.Sprintf("channels[%d]", i), c.WaitMS.P50, c.WaitMS.P99, c.WaitMS.P999, c.WaitMS.Max,
-			c.MemberP99MS, c.ConfirmMS.P50, c.ConfirmMS.P99, c.LiveShare.percent(),
+			c.MemberP99MS, c.ConfirmMS.P50, c.ConfirmMS.P99, c.LiveShare.percent(), c.WastedShare.percent(),
 		})
 	}
 	return rows

@@ -38,6 +38,7 @@ func (r *run) loadBacklogs() (err error) {
 		}
 	}
 	for i := range r.rooms {
+		r.noteBacklogSizes(&r.rooms[i])
 		r.rooms[i].backlog = nil // the shared codec has its own copy
 	}
 	return nil

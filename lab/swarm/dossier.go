@@ -152,7 +152,7 @@ func Examine(records string, d *Dossier) (*Sheet, error) {
 		used := notes.Usage[node]
 		used.CPU += notes.Shared.CPU / time.Duration(len(nodes))
 		used.RSS += notes.Shared.RSS / int64(len(nodes))
-		if logs[node], err = replay(records, notes, node, used, &notes.Load); err != nil {
+		if logs[node], err = replay(records, notes, p, node, used, &notes.Load); err != nil {
 			return nil, err
 		}
 	}

@@ -76,5 +76,5 @@ func (t *tenant) kill() (usage, error) {
 	t.disk.Unplug()
 	t.cancel()
 	<-t.gone
-	return usage{}, errors.Join(err, t.disk.Close(), t.meter.Close())
+	return usage{}, errors.Join(err, t.disk.Close(), t.meter.Close(), t.waste.Close())
 }

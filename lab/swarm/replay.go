@@ -13,7 +13,7 @@ import (
 )
 
 // replay turns one node's files into a log for the judge, and adds its late packets to load.
-func replay(records string, notes *Notes, node int, used usage, load *Load) ([]byte, error) {
+func replay(records string, notes *Notes, p *plan.Plan, node int, used usage, load *Load) ([]byte, error) {
 	s, path := notes.Scenario, recordPath(records, node)
 	r := judge.NewRecorder(s.Start(), s.End())
 	// A confirmation or a gap names an ID, and may be recorded before the ID is known to the app.
@@ -31,7 +31,7 @@ func replay(records string, notes *Notes, node int, used usage, load *Load) ([]b
 	})
 	_, secondErr := record.Read(path, 0, entry.enter)
 	meter, err := openMeter(s, records, node)
-	if err := errors.Join(firstErr, secondErr, err); err != nil {
+	if err := errors.Join(firstErr, secondErr, err, replayWaste(r, p, records, node)); err != nil {
 		return nil, err
 	}
 	for at := s.Start(); at < s.End(); at = at.Add(time.Second) {

@@ -81,6 +81,9 @@ type Phone struct {
 	Wall func() time.Time
 	// Uptime is the monotonic clock, which stands still in some pauses.
 	Uptime func() time.Duration
+	// Waste takes the counts of bundle bytes that arrive while InSendingPeriod is true.
+	Waste           *record.Waste
+	InSendingPeriod func() bool
 	// Carried counts messages of other authors that the node has just published.
 	Carried func(messages int)
 	// Note records that id was Confirmed, Kept, Missing, Repaired or a Gap, or that the phone Began.

@@ -43,8 +43,8 @@ type setup struct {
 	Node, Phones, Nodes int
 	Seed                int64
 	Zero                time.Time
-	// MeterFrom is a whole number of seconds before the sending period, which lasts until End.
-	MeterFrom, End mono.Time
+	// MeterFrom is a whole number of seconds before the sending period, which lasts from Start until End.
+	MeterFrom, Start, End mono.Time
 	// Started is when the node was due to start. What it was to send before then is forgotten.
 	Started   mono.Time
 	Link      impair.Profile
@@ -86,6 +86,7 @@ type world struct {
 	history atomic.Pointer[plan.History]
 	gate    gate
 	meter   *record.Meter
+	waste   *record.Waste
 	conn    *conn // nil under a Network
 	disk    *faultdisk.Disk
 	app     *app
@@ -96,6 +97,9 @@ func newWorld(s setup, history *plan.History, socket *os.File) (w *world, err er
 	w = &world{setup: s, clock: newClock(s.Zero)}
 	w.history.Store(history)
 	if w.meter, err = record.OpenMeter(s.Meter, s.MeterFrom, s.End); err != nil {
+		return nil, err
+	}
+	if w.waste, err = record.OpenWaste(wastePath(s.Record), len(s.Channels)); err != nil {
 		return nil, err
 	}
 	if w.disk, err = faultdisk.Open(s.Dir, s.MayLosePower, func() bool { return w.under(scenario.DiskFull) }); err != nil {
@@ -132,6 +136,7 @@ func (w *world) live(ctx context.Context, system System) error {
 		},
 		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
+	p.Waste, p.InSendingPeriod = w.waste, func() bool { return w.Start <= w.now() && w.now() < w.End }
 	p.KeeperUplinkMbit = w.KeeperUplinkMbit
 	p.Pass, p.Stored, p.Pushed, p.Asleep = w.Pass, w.app.stored, w.app.pushed, w.StartsAsleep()
 	if w.conn == nil {

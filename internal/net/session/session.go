@@ -99,6 +99,8 @@ type Endpoint struct {
 	trip time.Duration
 	// stall is what SetStall was last told.
 	stall time.Duration
+	// discarded is what OnDiscard was given, or nil.
+	discarded func(bytes int)
 
 	timers  ranked.Queue[*timer]
 	serial  uint64
@@ -162,6 +164,8 @@ func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 	default:
 		if c := e.dialled[session]; c != nil {
 			c.receive(now, packet)
+		} else {
+			e.discardPacket(packet)
 		}
 	}
 }

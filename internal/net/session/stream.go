@@ -132,6 +132,7 @@ func (s *stream) readSegment(now mono.Time, r *wire.Reader, deliver func(call ui
 	defer func() { s.assembling += s.mender.bytes() }()
 	take := func(number uint64, chunks []byte, remember bool) {
 		if !s.isNew(now, number) {
+			s.discardSegment(chunks)
 			return
 		}
 		if remember {

@@ -70,6 +70,8 @@ type Config struct {
 	Offload func(offload.Job)
 	// Gateway, if set, takes a keeper's pushes.
 	Gateway push.Gateway
+	// BundleMeter, if set, is told what becomes of the bundle bytes that arrive. Only the lab sets it.
+	BundleMeter BundleMeter
 	// Trace fills in the cargo of packets.
 	Trace bool
 }

@@ -33,6 +33,9 @@ func (n *Node) sessions() *session.Endpoint {
 			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag,
 			Send: func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
 		})
+		if meter := n.config.BundleMeter; meter != nil {
+			n.endpoint.OnDiscard(meter.Discarded)
+		}
 	}
 	return n.endpoint
 }
