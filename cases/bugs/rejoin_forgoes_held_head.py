@@ -33,10 +33,13 @@ def case(net):
     if a.state(first, 30) != "confirmed":
         raise RuntimeError("not confirmed")
     leave(a), nap(k), wake(n), a.join(invite)
-    again = until(lambda: a.post("pay Bob 10", "order-17")[1].get("id"), 70)
-    again and (a.send("cancel that payment", "order-18"), sleep(3))
+    cancel = lambda: a.post("cancel that payment", "order-18")[1].get("id")
+    again = a.send("pay Bob 10", "order-17")
+    until(cancel, 70) and sleep(3)
     wake(k)
-    again, second = until(lambda: a.post("pay Bob 10", "order-17")[1].get("id"), 60), a.send("cancel that payment", "order-18")
+    second = until(cancel, 60)
+    if {again, a.send("pay Bob 10", "order-17")} != {first} or not second:
+        return False, f"the repeat got {again} for {first}, and the second message got {second}"
     if not until(lambda: n.has(first) and n.has(second), 60):
         raise RuntimeError("N lacks a message: " + n.brief())
     log = [m for m in n.log() if m["id"] in (first, again, second)]
