@@ -20,7 +20,9 @@ import (
 func LogLimit(s *store.Store, share, own int64) int64 {
 	// The outbox, the keys and the record of trimmed IDs count too, but must not squeeze out all history. The keys of
 	// short messages take as much room as the log, and go only with it.
-	share = max(1, share/4, share/2-s.KeyBytes(), share-(s.Bytes()-s.LogBytes()))
+	// The index of posts shrinks after the log does, to an eighth of it at most, so any more is no reason to trim.
+	besides := s.Bytes() - s.LogBytes() - max(0, s.PostIndexBytes()-share/8)
+	share = max(1, share/4, share/2-s.KeyBytes(), share-besides)
 	return min(cmp.Or(own, share), share)
 }
 

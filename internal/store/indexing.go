@@ -114,9 +114,28 @@ func (s *Store) mergeDue(times int) bool {
 	return posts > 0 && len(unindexed) >= times*unindexedSegments
 }
 
+// indexStale reports whether trimming has left the oldest table half dead. Its room would otherwise count against a disk
+// budget or a keeper's quota until enough new posts have come for a merge to reach it.
+func (s *Store) indexStale() bool {
+	if len(s.posts.tables) == 0 || s.sealed == 0 || s.segments[s.sealed-1].Number == s.posts.failedAt {
+		return false
+	}
+	oldest, live := &s.posts.tables[0], 0
+	if oldest.First >= s.segments[0].Number || oldest.Last < s.segments[0].Number {
+		return false
+	}
+	for _, g := range s.segments[:s.rank(oldest.Last)+1] {
+		live += g.Posts
+	}
+	return oldest.HalfTrimmed(live)
+}
+
+// PostIndexBytes returns the part of Bytes that the index of posts takes.
+func (s *Store) PostIndexBytes() int64 { return s.posts.bytes() }
+
 // indexingDue reports whether a commit should take a step. A disk that fails has more urgent work.
 func (s *Store) indexingDue() bool {
-	return s.fault == nil && !s.lost && (s.posts.merge != nil || s.mergeDue(1))
+	return s.fault == nil && !s.lost && (s.posts.merge != nil || s.mergeDue(1) || s.indexStale())
 }
 
 // planIndexing returns the next step, which has no merge if none is due.
@@ -127,7 +146,7 @@ func (s *Store) planIndexing() indexStep {
 	}
 	if x.merge == nil {
 		x.lastNumber++
-		plan := postindex.Plan{Number: x.lastNumber, Salt: s.options.Salt, Tables: x.tables, Oldest: s.segments[0].Number}
+		plan := postindex.Plan{Number: x.lastNumber, Salt: s.options.Salt, Tables: x.tables, Oldest: s.segments[0].Number, Stale: s.indexStale()}
 		added := 0
 		for _, g := range s.segments[:s.sealed] {
 			plan.Posts = append(plan.Posts, g.Posts)

@@ -200,3 +200,16 @@ func TestTheIndexShrinksWithTheLog(t *testing.T) {
 	}
 	p.expectRetries(p.last - 3000)
 }
+
+// A lowered limit trims most of a log at once, and no further segment need ever be sealed.
+func TestTheIndexOfAQuietLogShrinksAfterALargeTrim(t *testing.T) {
+	p := indexedPoster(t)
+	p.fillSegments(100)
+	before := p.posts.bytes()
+	trimTo(t, p.Store, p.LogBytes()/4)()
+	if must(t, p.Flush()); p.posts.bytes() > before/2 || p.indexed() != p.sealed || len(p.tableFiles()) != len(p.posts.tables) {
+		t.Fatalf("%v take %d bytes, down from %d, and cover %d of %d segments", p.tableFiles(), p.posts.bytes(), before, p.indexed(), p.sealed)
+	}
+	p.restart()
+	p.expectRetries(p.last - 1000)
+}

@@ -30,9 +30,11 @@ type Segment struct {
 type Plan struct {
 	// Number names the new table, and Salt is used if there is no table yet.
 	Number, Salt uint64
-	// Tables are the present ones, oldest first. Added are the segments that follow them, of which there is at least one.
+	// Tables are the present ones, oldest first. Added are the segments that follow them. There may be none if Stale is true.
 	Tables []Table
 	Added  []Segment
+	// Stale is true if the oldest table is half trimmed. All tables are then merged, so that its dead rows go.
+	Stale bool
 	// Oldest is the number of the log's first segment. The rows of earlier ones are left out.
 	Oldest uint64
 	// Posts counts those of each segment from Oldest on, through the added ones at least.
@@ -61,8 +63,8 @@ type Merge struct {
 	// filling is the page that takes the next row, and last holds the last two rows.
 	filling []byte
 	last    [2]row
-	// written is true once the file lacks only its name.
-	written bool
+	// begun is true once the added segments are listed, and written once the file lacks only its name.
+	begun, written bool
 }
 
 // source is a sorted stream of rows: those of an older table, or with no table those of the added segments.
@@ -78,14 +80,20 @@ type source struct {
 // NewMerge returns the merge of the added segments with the newest tables, as far as those are not much larger than the result,
 // or are half trimmed.
 func NewMerge(p Plan) *Merge {
-	last := p.Added[len(p.Added)-1]
-	m := &Merge{Table: Table{Number: p.Number, First: p.Added[0].Number, Last: last.Number, Chain: last.End.Chain, salt: p.Salt}, added: p.Added}
+	m := &Merge{Table: Table{Number: p.Number, salt: p.Salt}, added: p.Added}
+	if len(p.Added) > 0 {
+		last := p.Added[len(p.Added)-1]
+		m.Table.First, m.Table.Last, m.Table.Chain = p.Added[0].Number, last.Number, last.End.Chain
+	} else {
+		newest := p.Tables[len(p.Tables)-1]
+		m.Table.First, m.Table.Last, m.Table.Chain = newest.Last+1, newest.Last, newest.Chain
+	}
 	rows := p.postsIn(m.Table.First, m.Table.Last)
 	for _, t := range slices.Backward(p.Tables) {
 		m.Table.salt = t.salt
 		first := max(t.First, p.Oldest)
 		live := p.postsIn(first, t.Last)
-		if live >= growth*rows && 2*live > t.rows {
+		if live >= growth*rows && !t.HalfTrimmed(live) && !p.Stale {
 			break
 		}
 		m.Table.First, m.Replaces, rows = first, m.Replaces+1, rows+live
@@ -106,7 +114,7 @@ func (m *Merge) Step(dir framed.Dir) (err error) {
 		return err
 	}
 	open := dir.FS.Open
-	if m.added != nil {
+	if !m.begun {
 		if open, err = dir.FS.Create, m.listAdded(dir); err != nil {
 			return err
 		}
@@ -139,7 +147,7 @@ func (m *Merge) listAdded(dir framed.Dir) error {
 		}
 	}
 	slices.Sort(rows)
-	m.added, m.sources, m.out.Chain = nil, append(m.sources, &source{rows: rows}), m.Table.Number
+	m.begun, m.added, m.sources, m.out.Chain = true, nil, append(m.sources, &source{rows: rows}), m.Table.Number
 	return nil
 }
 

@@ -60,6 +60,9 @@ type Table struct {
 // Bytes returns the size of the file.
 func (t *Table) Bytes() int64 { return int64(t.pages+1) * paged.PageSize }
 
+// HalfTrimmed reports whether half of the table's rows are dead, given how many posts its segments still have.
+func (t *Table) HalfTrimmed(live int) bool { return 2*live <= t.rows }
+
 // SharesSalt reports whether two tables can be merged.
 func (t *Table) SharesSalt(other *Table) bool { return t.salt == other.salt }
 
