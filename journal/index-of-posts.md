@@ -86,7 +86,7 @@ own segment shows that the segment has no other try, so the reader no longer ope
 
 The tables take 10 bytes a keyed message. The first start of a folder that has none took 0.4-0.45 s at 1.2 million messages, and 8.3-9.6 s at 12 million.
 
-**Not measured.** A cold page cache, in which each table costs a real read under the node's mutex. Nor the wait from send to app on real nodes with so long a log.
+[A later check](check-of-moderation-and-repeats.md#what-the-index-of-posts-costs) measured a cold page cache, and the wait from send to app during a merge.
 
 **A mistake that we caught by reading.** At first any failed read of a table dropped it, and any failed read of a segment's index marked that segment as one that every lookup must search.
 A disk that fails for a moment would then have made all later reads slow for good. Only a bad checksum or a missing file has those effects now.
