@@ -30,3 +30,21 @@ The last row depends on when the push falls between two waves of reminders. Chan
 We guessed that 10,000 pushes with one in twenty hanging would take under 20 s, and they took 22 s. But a fixed window of 256 took 21.85 s, so the guess was wrong, and the test now compares the two.
 
 **Cost.** After 10 s without a push, a keeper needs four round trips to reach the full window again. A gateway that answers 429 at once does not shrink it: `Retry-After` still applies to each endpoint alone.
+
+## A second look: late answers that are no queue
+
+A model that tested the window found two cases in which it was far worse than the fixed 256 (`cases/bugs/late_answers_hold_up_pushes.py`). The figures are from single real runs with 150 channels, on three cores of a busy machine.
+
+| The last push came after | Fixed at 256 | The first window | Now |
+| --- | --- | --- | --- |
+| Each answer has begun to take 1.5 s, with no queue | 0.9 s | 12.8 s | 3.6 s |
+| News for a healthy device, after 150 endpoints have begun to hang | 0.3 s | 58.9 s | 24.0 s |
+
+**A gateway that becomes slower** kept the window at 4 for the ten minutes in which the quickest answer was remembered. In the model of `window_test.go`, 5,120 pushes took 627 s, and now take under 36 s.
+The window no longer measures a queue, since a keeper cannot tell one from distance. It only keeps answers clear of the timeout: it grows while `window at the post's start × 3.6 s / time taken` allows that, and halves at an answer over 3.6 s.
+The slow gateway's case gives the same 1,201 posts and no timeout. The cost is a standing queue of up to 3.6 s at an overloaded gateway, where it was about 1 s. A gateway that always takes over 3.6 s is held to the least window.
+
+**Retries to endpoints that hang** follow each other with no healthy post in between, so they shrank the window and filled it. They now have a lane and a window of their own.
+
+**Still open.** First tries that all hang look like overload, and each sibling that steps in makes its own. Serving the newest channel first while the window is shrunk passed the model's test, but gave 39.0 s on real processes, so it was not kept. We did not find out why.
+Also, 21 keepers that start at once before a gateway that does 100 posts a second have 347 timeouts in the model (890 with the first window).

@@ -93,7 +93,7 @@ func (p *Pusher) remind(now mono.Time) {
 		}
 		if row := r.row; row.remindAt == r.at && row.heeded < row.served {
 			row.overdue, row.reminders = true, row.reminders+1
-			p.enqueue(now, row, &p.queue)
+			p.enqueue(now, row, &p.queues[mainLane])
 		}
 	}
 	p.awaited = nil

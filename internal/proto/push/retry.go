@@ -19,6 +19,8 @@ const (
 // backoff is the state of one endpoint. The zero value is that of one which works.
 type backoff struct {
 	failing bool
+	// lane is the one for its next try.
+	lane laneID
 	// It has been failing since failedAt. The next try is at retryAt, and news cannot bring that before notBefore.
 	failedAt, retryAt, notBefore mono.Time
 }
@@ -36,6 +38,10 @@ type retrying struct {
 func (p *Pusher) putOff(now mono.Time, row *subscriber, result Result) {
 	if !row.failing {
 		row.failing, row.failedAt = true, now
+	}
+	row.lane = mainLane
+	if result.Outcome == Unanswered {
+		row.lane = retryLane
 	}
 	wait := min(result.Wait, longestWait)
 	if wait == 0 { // otherwise a sibling would be asked to wait too
@@ -60,7 +66,7 @@ func (p *Pusher) retry(now mono.Time) {
 				p.retriesAt = min(p.retriesAt, max(row.retryAt, now.Add(firstPause/2)))
 				return false
 			}
-			p.queue = append(p.queue, row)
+			p.queues[row.lane] = append(p.queues[row.lane], row)
 			return true
 		})
 	}

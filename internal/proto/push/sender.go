@@ -21,13 +21,28 @@ type Report struct {
 	Cause string
 }
 
+// A post to an endpoint that hangs is in flight until it times out. So the retries of unanswered posts have a lane of their own,
+// where they cannot hold up the pushes to other devices.
+type laneID int
+
+const (
+	mainLane laneID = iota
+	retryLane
+	laneCount
+)
+
+// lane holds the channels that wait for their turn, and limits their posts in flight.
+type lane struct {
+	line   []*Pusher
+	window window
+}
+
 // Sender shares a keeper's gateway among its channels, which take turns.
 type Sender struct {
 	gateway Gateway
 	jobs    *offload.Queue
-	line    []*Pusher
+	lanes   [laneCount]lane
 	bucket  flow.Bucket
-	window  window
 
 	report   Report
 	failedAt mono.Time
@@ -46,15 +61,16 @@ func (s *Sender) Report() Report {
 	return s.report
 }
 
-func (s *Sender) post(now mono.Time, push Push, done func(mono.Time, Result)) {
+func (s *Sender) post(now mono.Time, id laneID, push Push, done func(mono.Time, Result)) {
 	var result Result
-	flight := s.window.begin(now)
+	l := &s.lanes[id]
+	flight := l.window.begin(now)
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
-		s.window.end(now, flight, result.Outcome)
+		l.window.end(now, flight)
 		s.count(now, result)
 		done(now, result)
-		if s.pump(now); len(s.line) > 0 {
-			s.line[0].wake(now)
+		if s.pump(now, id); len(l.line) > 0 {
+			l.line[0].wake(now)
 		}
 	}})
 }
@@ -67,23 +83,24 @@ func (s *Sender) count(now mono.Time, result Result) {
 	}
 }
 
-// pump begins as many pushes as it may, and returns when it may begin more, unless the end of one comes first.
-func (s *Sender) pump(now mono.Time) mono.Time {
-	for len(s.line) > 0 && s.window.hasRoom() {
+// pump begins as many pushes of a lane as it may, and returns when it may begin more, unless the end of one comes first.
+func (s *Sender) pump(now mono.Time, id laneID) mono.Time {
+	l := &s.lanes[id]
+	for len(l.line) > 0 && l.window.hasRoom() {
 		if s.bucket.Left(now, limit) <= 0 {
 			return s.bucket.Refilled(now, limit)
 		}
-		p := s.line[0]
-		if s.line = s.line[1:]; p.barred(now) {
-			p.inLine = false
+		p := l.line[0]
+		if l.line = l.line[1:]; p.barred(now) {
+			p.inLine[id] = false
 			p.channel.Touch()
 			continue
 		}
-		if len(p.queue) > 0 && p.postNext(now) {
+		if len(p.queues[id]) > 0 && p.postNext(now, id) {
 			s.bucket.Spend(now, limit, 1)
 		}
-		if p.inLine = len(p.queue) > 0; p.inLine {
-			s.line = append(s.line, p)
+		if p.inLine[id] = len(p.queues[id]) > 0; p.inLine[id] {
+			l.line = append(l.line, p)
 		}
 	}
 	return mono.Never

@@ -188,7 +188,7 @@ func (p *Pusher) end(now mono.Time, row *subscriber) {
 func (p *Pusher) handOn(now mono.Time, from, to *subscriber) {
 	if from.owing() && to.loud() {
 		to.from, to.since, to.heeded, to.served = from.from, from.since, from.heeded, min(from.served, from.heeded)
-		p.enqueue(now, to, &p.queue)
+		p.enqueue(now, to, &p.queues[mainLane])
 	}
 }
 
@@ -208,7 +208,7 @@ func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
 // redirect follows a change of where a row's pushes go. A target that follows another inherits its debt.
 func (p *Pusher) redirect(now mono.Time, row *subscriber, inherits bool, doubt time.Duration) {
 	if row.backoff = (backoff{}); row.queued {
-		p.enqueue(now, row, &p.queue)
+		p.enqueue(now, row, &p.queues[mainLane])
 	}
 	if !row.loud() {
 		return

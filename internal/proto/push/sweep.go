@@ -69,13 +69,14 @@ type sweeping struct {
 	notices []notice
 	noticed uint64
 	sweptAt mono.Time
-	// Pushes wait in the queue, for watcherWait among the deferred, or among the failed. Pending counts those, and the ones on their way.
-	queue, deferred []*subscriber
-	pending         int
+	// Pushes wait in a lane's queue, for watcherWait among the deferred, or among the failed. Pending counts those, and the ones on their way.
+	queues   [laneCount][]*subscriber
+	deferred []*subscriber
+	pending  int
 	// partial is true if the last sweep has left out a device that the keeper does not know. A sibling then pushes too.
 	partial bool
-	// inLine is true while it waits for its turn at the sender.
-	inLine bool
+	// inLine is true while it waits for its turn in that lane of the sender.
+	inLine [laneCount]bool
 }
 
 // gather returns the notices for the news between two ends of the log, which take the place of the present ones.
@@ -116,7 +117,7 @@ func (p *Pusher) catchUp(now mono.Time, row *subscriber) {
 	if p.noticed < end {
 		p.notices, p.noticed = p.gather(now, 0, end), end
 	}
-	p.enqueue(now, row, &p.queue)
+	p.enqueue(now, row, &p.queues[mainLane])
 }
 
 // sweep has the news between two ends of the log pushed to all subscribers.
@@ -144,7 +145,7 @@ func (p *Pusher) sweep(now mono.Time, after, upTo uint64) {
 			p.enqueue(now, row, &p.deferred)
 		default:
 			row.present = nil
-			p.enqueue(now, row, &p.queue)
+			p.enqueue(now, row, &p.queues[mainLane])
 		}
 	}
 }
@@ -153,15 +154,18 @@ func (p *Pusher) tickSweep(now mono.Time) {
 	p.takeOver(now)
 	p.remind(now)
 	if at := p.sweptAt.Add(watcherWait); now >= at {
-		p.queue, p.deferred = append(p.queue, p.deferred...), nil
+		p.queues[mainLane], p.deferred = append(p.queues[mainLane], p.deferred...), nil
 	} else if len(p.deferred) > 0 {
 		p.tickBy(at)
 	}
-	if p.retry(now); len(p.queue) > 0 && !p.inLine && !p.barred(now) {
-		p.inLine, p.sender.line = true, append(p.sender.line, p)
-	}
-	if p.inLine {
-		p.tickBy(p.sender.pump(now))
+	p.retry(now)
+	for id := range laneCount {
+		if len(p.queues[id]) > 0 && !p.inLine[id] && !p.barred(now) {
+			p.inLine[id], p.sender.lanes[id].line = true, append(p.sender.lanes[id].line, p)
+		}
+		if p.inLine[id] {
+			p.tickBy(p.sender.pump(now, id))
+		}
 	}
 	p.rest()
 }
@@ -171,7 +175,7 @@ func (p *Pusher) rest() {
 	if p.pending > 0 {
 		return
 	}
-	if p.queue, p.outAt = nil, mono.Never; len(p.awaited) == 0 {
+	if p.queues, p.outAt = [laneCount][]*subscriber{}, mono.Never; len(p.awaited) == 0 {
 		p.notices, p.noticed = nil, 0
 	}
 }
@@ -196,10 +200,10 @@ func (p *Pusher) finish(row *subscriber) {
 	p.rest()
 }
 
-// postNext begins the push at the front of the queue, and reports whether one was owed.
-func (p *Pusher) postNext(now mono.Time) bool {
-	row := p.queue[0]
-	p.queue = p.queue[1:]
+// postNext begins the push at the front of a lane's queue, and reports whether one was owed.
+func (p *Pusher) postNext(now mono.Time, id laneID) bool {
+	row := p.queues[id][0]
+	p.queues[id] = p.queues[id][1:]
 	n := p.owed(now, row)
 	if n == nil {
 		p.partial = p.partial || row.loud() && !p.channel.Knows(row.Device)
@@ -211,7 +215,7 @@ func (p *Pusher) postNext(now mono.Time) bool {
 	}
 	to := row.word
 	row.posted = max(n.Index, row.served)
-	p.sender.post(now, Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
+	p.sender.post(now, id, Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true
 }
 
@@ -235,7 +239,7 @@ func (p *Pusher) conclude(now mono.Time, row *subscriber, to word, result Result
 	case p.owed(now, row) == nil:
 		p.finish(row)
 	case result.Outcome == Sent || moved:
-		p.queue = append(p.queue, row)
+		p.queues[mainLane] = append(p.queues[mainLane], row)
 	default:
 		p.putOff(now, row, result)
 	}
@@ -246,8 +250,11 @@ func (p *Pusher) Close() {
 	if p.idle {
 		return
 	}
-	p.queue, p.deferred, p.failed, p.notices = nil, nil, nil, nil
-	p.sender.line = slices.DeleteFunc(p.sender.line, func(other *Pusher) bool { return other == p })
+	p.deferred, p.failed, p.notices = nil, nil, nil
+	for id := range laneCount {
+		l := &p.sender.lanes[id]
+		p.queues[id], l.line = nil, slices.DeleteFunc(l.line, func(other *Pusher) bool { return other == p })
+	}
 	for _, s := range p.siblings {
 		if s.cancel != nil {
 			s.cancel()

@@ -1,11 +1,13 @@
 package push
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/unmet"
 )
 
 const postTimeout = 5 * time.Second
@@ -33,11 +35,10 @@ func drain(keepers, count int, fixed bool, answerAt func(now mono.Time, post int
 		slices.SortStableFunc(out, func(a, b pending) int { return int(a.at - b.at) })
 		next := out[0]
 		out, now = out[1:], next.at
+		next.window.end(now, next.flight)
 		if now.Sub(next.beganAt) < postTimeout {
-			next.window.end(now, next.flight, Sent)
 			left--
 		} else {
-			next.window.end(now, next.flight, Unanswered)
 			timeouts++
 		}
 		if now.Sub(0) > time.Hour {
@@ -79,5 +80,36 @@ func TestEndpointsThatHangDoNotShrinkTheWindow(t *testing.T) {
 	best, _ := drain(1, 10_000, true, oneInTwentyHangs)
 	if t.Log(took, best); took > best+best/10 {
 		t.Errorf("it takes %v, and with the largest window %v", took, best)
+	}
+}
+
+// The gateway has no queue. It waits for a service behind it, which has become slow.
+func TestAGatewayThatHasBecomeDistantKeepsTheWholeWindow(t *testing.T) {
+	const trip = 1500 * time.Millisecond
+	took, _ := drain(1, 20*maxWindow, false, func(now mono.Time, post int) mono.Time {
+		if post < firstWindow {
+			return now.Add(20 * time.Millisecond)
+		}
+		return now.Add(trip)
+	})
+	if took > 24*trip {
+		t.Errorf("twenty full windows take %v", took)
+	}
+}
+
+func TestManyKeepersShareASlowGateway(t *testing.T) {
+	for _, keepers := range []int{1, 6, 21} {
+		var freeAt mono.Time
+		took, timeouts := drain(keepers, 120*100, false, func(now mono.Time, _ int) mono.Time {
+			freeAt = max(freeAt, now).Add(time.Second / 100)
+			return freeAt.Add(20 * time.Millisecond)
+		})
+		report := fmt.Sprintf("with %d keepers, two minutes' work takes %v, with %d timeouts", keepers, took, timeouts)
+		smooth := timeouts == 0 && took <= 121*time.Second
+		if keepers == 21 { // their first windows alone are over 3 s of work
+			unmet.Bound(t, smooth, "%s", report)
+		} else if !smooth {
+			t.Error(report)
+		}
 	}
 }
