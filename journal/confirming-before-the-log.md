@@ -52,4 +52,5 @@ A visit to a large channel is covered by the tests in `internal/proto/keeper/con
 
 ## What it costs
 
-An author that is behind writes its settings once more for each batch of receipts. If damage destroys the outbox, `OutboxLost` also counts the messages that were confirmed early, although the keepers have them.
+An author that is behind writes its settings once more for each batch of receipts. If damage destroys an outbox that held only messages which were confirmed early, `OutboxLost` stays 0. At first it counted them, and a tester's real node said that 3 were lost which the keepers had.
+If the outbox also held an unconfirmed message, the count still includes the confirmed ones, because the note of the last send does not say how many there were.

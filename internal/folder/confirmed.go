@@ -10,3 +10,8 @@ type ConfirmedRun struct {
 	From uint64  `json:"from,omitempty"`
 	Last wire.ID `json:"last"`
 }
+
+// IsWithin reports whether a run names all the messages that the outbox held when the note was written.
+func (note LastSent) IsWithin(run ConfirmedRun) bool {
+	return run.Last == note.ID && run.From <= note.Lowest
+}

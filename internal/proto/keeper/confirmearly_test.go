@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -181,5 +182,30 @@ func TestAMessageAfterADiscardFollowsOneThatWasConfirmedEarly(t *testing.T) {
 	w.run(time.Second)
 	if follows := ann.phone.join(1).Settings().Follows; !slices.Contains(follows, id) {
 		t.Errorf("its next message would follow %v, without %v", follows, id)
+	}
+}
+
+func TestALostOutboxCountsNoConfirmedMessageAsLost(t *testing.T) {
+	for _, unconfirmed := range []bool{false, true} {
+		w := newWorld(t)
+		ann, _ := farBehind(w)
+		ann.confirmAhead("one")
+		ann.confirmAhead("two")
+		if ann.phone.cutOff = true; unconfirmed {
+			ann.send("three")
+		}
+		w.run(time.Second)
+		ann = ann.restart() // which empties the journal
+		for _, name := range []string{"outbox", "spare"} {
+			must(0, ann.phone.disk.Remove(path.Join("log", ann.ID().String(), name)))
+		}
+		must(0, ann.phone.disk.SyncDir(path.Join("log", ann.ID().String())))
+		for start := range 2 {
+			ann = ann.restart()
+			if w.run(time.Second); (ann.Status().Counters.OutboxLost > 0) != unconfirmed || ann.Status().Recovering == "" {
+				s := ann.Status()
+				t.Errorf("with an unconfirmed one: %v, start %d counts %d as lost, and is recovering: %q", unconfirmed, start, s.Counters.OutboxLost, s.Recovering)
+			}
+		}
 	}
 }

@@ -37,10 +37,15 @@ func (m *Machine) Examine(now mono.Time, e Evidence) {
 		return id == wire.ID{} || slices.Contains(m.stored.Recovery.Awaited, id) && !m.member.Has(id)
 	})
 	lastIsGone := slices.Contains(awaited, last) && m.member.Forgot(last)
+	lostMessages := e.Messages
 	// Damage to the entries of the last commit can pass for a torn write, and leave an outbox that looks whole.
 	unconfirmedIsGone := lastIsGone && last != e.Confirmed && !e.End
 	if unconfirmedIsGone || sent && e.Outbox && (lastIsGone || !knowsLast) {
 		e.Messages = max(e.Messages, e.Note.Unconfirmed-e.Kept, 1)
+		// Keepers have the messages that were confirmed early. An app that took them for lost would send them twice.
+		if !slices.ContainsFunc(m.stored.Confirmed, e.Note.IsWithin) {
+			lostMessages = e.Messages
+		}
 	}
 	switch {
 	case m.stored.Restored:
@@ -57,7 +62,7 @@ func (m *Machine) Examine(now mono.Time, e Evidence) {
 	if lost := slices.DeleteFunc(slices.Clone(e.Heads), func(id wire.ID) bool { return !m.member.Forgot(id) }); len(lost) > 0 || e.HeadsUnread {
 		m.begin(now, folder.CauseLog, !e.HeadsUnread, lost...)
 	}
-	m.stored.Recovery.Lost = max(m.stored.Recovery.Lost, uint64(e.Messages))
+	m.stored.Recovery.Lost = max(m.stored.Recovery.Lost, uint64(lostMessages))
 }
 
 // FoundOwn says that another member holds messages of this folder's chain that it does not have, so it is an older copy.
