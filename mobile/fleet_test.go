@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"strings"
 	"testing"
 
 	"kestrel.example/skein/internal/nodetest"
@@ -73,4 +74,20 @@ func BenchmarkWake(b *testing.B) {
 		nodetest.Must(phone.SyncBy(true, patience))
 		phone.Sleep()
 	})
+}
+
+func TestPendingListsUnconfirmedMessagesInPages(t *testing.T) {
+	channel := nodetest.Must(start(t).Create("lunch", ""))
+	first, second := nodetest.Must(channel.Send("", []byte("one"))), nodetest.Must(channel.Send("", []byte("two")))
+	for after, want := range map[string]string{"": first, first: second} {
+		if page := nodetest.Must(channel.Pending(after, 1)); page.Len() != 1 || page.Get(0).ID != want {
+			t.Errorf("the page after %q has %d messages, and should have only %s", after, page.Len(), want)
+		}
+	}
+	if page := nodetest.Must(channel.Pending(second, 9)); page.Len() != 0 {
+		t.Errorf("%d messages follow the last", page.Len())
+	}
+	if _, err := channel.Pending("rubbish", 9); err == nil || !strings.HasPrefix(err.Error(), "bad_request") {
+		t.Errorf("a bad ID gives %v", err)
+	}
 }
