@@ -1,0 +1,26 @@
+package engine
+
+import "time"
+
+// This file has the keepers' part in a join.
+
+// linksToJoin reports whether the member needs links now to end its first join, which only neighbours can do. A newcomer that
+// wakes catches up through its keepers first. On a bad line, and above all in a tunnel, the traffic of a dozen new links
+// would delay the keepers' answers until the wake is over.
+func (c *Channel) linksToJoin() bool {
+	return c.settings.Joining && (c.visitor == nil || c.visitor.Current() || c.visitor.Refusal() != 0)
+}
+
+func (s *services) ChoosingStart() bool { return (*Channel)(s).choosingStart() }
+
+func (s *services) SinceJoining() time.Duration { return (*historian)(s).SinceJoining() }
+
+func (s *services) StartFromKeepers(cuts [][]byte, reached uint64) {
+	s.history.StartFromKeepers(s.Now(), cuts, reached)
+	(*Channel)(s).drainHistory()
+}
+
+func (v *visited) CutAsOf(ago time.Duration) []byte {
+	v.Touch() // the history drops the cut when nobody has asked for it for a while
+	return v.history.CutAsOf(v.Now(), ago)
+}
