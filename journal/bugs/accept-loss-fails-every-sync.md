@@ -18,3 +18,24 @@ Every fix must therefore either keep confirmed messages on the one disk that has
 | Whole siblings never pass the record, and leave the sequels parked. A look ends on any two keepers, so theirs would do. | The only stored copy stays on the bad disk. Their debt to that keeper is never paid, which holds up their copying of its later heads. `Sync` fails again whenever one of them is down. |
 | Siblings log the sequels, and leave them out of their heads until they give a receipt for one | It fails again once a sibling is down or replaced, since a refilled keeper cannot know what its predecessor gave receipts for. |
 | All three hide a list of sequels, copied in the annex, and name them as unkept | This is the one that would work. It needs proof that no sibling had them, also when a sibling's copy is damaged, and every path that gives a receipt must refuse a hidden ID. A mistake there is a false `Kept` or a false `Sync`, which is worse than the present fault. It also helps only until the first app gives the record up and writes, since that message is kept and follows the sequels. |
+
+## A third look: the rule
+
+This too is by argument and from the code. Nothing was built.
+
+**The third design is not enough either.** A keeper that packs deposits cites the heads of its log (`batch.Chain.Pack`), so its next packed bundle follows the hidden sequels, and is kept. The packer and the summaries on links would need the list too.
+
+**So the rule cannot be about which heads a keeper names.** Receipts, heads, packing and pushes all derive from the log, and whatever two logs hold is kept. A member may pass the lost record only when its own app says so, and a `Sync` promises all that is kept.
+Once the sequels are in two logs, a failing `Sync` is therefore the only true answer. The rule has to be about what enters a log:
+
+> A keeper logs a message past a lost record only if the message may have been kept, or if a member that has given the record up deposits it. The operator's word lets a keeper go on. It does not make anything kept.
+
+That leaves receipts and heads as they are, so it cannot cause a false `Kept` or a false `Sync`. The undone fix had this half right, and its test for two whole, undamaged siblings can be used again.
+What it lacked is a place for the sequels, which may be the only copies of confirmed messages. They need a durable store outside the log, with these properties:
+
+- Siblings copy it, and a refill and a drain wait for it, as for the annex.
+- A visitor is told of its heads as of unkept messages, and can fetch from it by ID.
+- Retention, redactions and the quota apply to it.
+- A sequel moves into the log once the lost record comes, or a member disclaims it.
+
+The keeper's remnants do only the fetching by ID. Leaving the sequels there would pass the case, but a drain or a second fault of that disk would then lose them with no report.

@@ -7,3 +7,4 @@
 - **Not built.** Evicting the highest ID would need a reliable notice to all who think that the member has joined.
 - **Tests.** `TestSearchThatGetsNowhereIsReportedAndNeverGivenUpUnasked`, `TestRefusedSearchEndsOnceThereIsRoom`; cases `searches_crowd_each_other`, `crowded_search_misses_holder`. The cases did not reach their setting at first: see [expired text](spared-message-outlives-age-limit.md).
 - **Cost.** A neighbour that keeps refusing or ignoring searches turns an automatic give-up into a report, which the app must answer.
+- **Left.** A holder behind a neighbour that refuses for 60 s is not found, so its message is reported (`TestHolderBehindAMemberWithNoRoomForTheSearch`, expected to fail). The searcher cannot tell that from a refusal with no holder behind it, which must end in a report. A cure has to make the full member pass the search on, or name its neighbours.
