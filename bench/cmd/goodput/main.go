@@ -13,14 +13,13 @@ import (
 	"strconv"
 	"strings"
 	"time"
-)
 
-// build is one skein-lab program under test.
-type build struct{ name, path string }
+	"kestrel.example/skein/bench/labrun"
+)
 
 // sweep is the whole experiment: every build at every rate, on seeds 1 to repeats.
 type sweep struct {
-	builds  []build
+	builds  []labrun.Build
 	rates   []int
 	repeats int
 	load    workload
@@ -57,17 +56,12 @@ func parseFlags() (sweep, error) {
 		}
 		s.rates = append(s.rates, rate)
 	}
-	for _, arg := range flag.Args() {
-		name, path, ok := strings.Cut(arg, "=")
-		if !ok {
-			return s, fmt.Errorf("%q is not of the form NAME=/path/to/skein-lab", arg)
-		}
-		s.builds = append(s.builds, build{name, path})
+	if s.repeats < 1 {
+		return s, errors.New("-repeats must be at least 1")
 	}
-	if len(s.builds) == 0 || s.repeats < 1 {
-		return s, errors.New("nothing to run; usage: goodput [flags] NAME=/path/to/skein-lab NAME=/path/to/other")
-	}
-	return s, nil
+	builds, err := labrun.ParseBuilds(flag.Args())
+	s.builds = builds
+	return s, err
 }
 
 // run alternates the builds, so that a change in the machine's speed affects all alike. A run that breaks a promise does not
@@ -82,14 +76,14 @@ func (s sweep) run(ctx context.Context) error {
 	for seed := 1; seed <= s.repeats; seed++ {
 		for _, rate := range s.rates {
 			for _, b := range s.builds {
-				name := fmt.Sprintf("%s-rate%d-seed%d", b.name, rate, seed)
-				r, err := s.load.measure(ctx, b.path, filepath.Join(s.folder, name), rate, seed)
+				name := fmt.Sprintf("%s-rate%d-seed%d", b.Name, rate, seed)
+				r, err := s.load.measure(ctx, b, filepath.Join(s.folder, name), rate, seed)
 				if err != nil {
 					return fmt.Errorf("%s: %w", name, err)
 				}
-				fmt.Printf("%s,%d,%d,%.0f,%.0f,%.0f,%.0f,%v,%d,%d,%t\n", b.name, seed, rate, r.offered, r.goodput, r.backlog, r.drain,
+				fmt.Printf("%s,%d,%d,%.0f,%.0f,%.0f,%.1f,%v,%d,%d,%t\n", b.Name, seed, rate, r.offered, r.goodput, r.backlog, r.drain,
 					r.report.Channels[0].ConfirmMS.P99, r.report.Refused, r.report.Promises.Lost, !r.report.Broken())
-				results[b.name] = append(results[b.name], r)
+				results[b.Name] = append(results[b.Name], r)
 				if r.report.Broken() {
 					broken = append(broken, fmt.Errorf("%s broke a promise", name))
 				}

@@ -1,19 +1,14 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
-	"os"
-	"os/exec"
-	"regexp"
-	"strconv"
 	"time"
 
+	"kestrel.example/skein/bench/labrun"
 	"kestrel.example/skein/lab/report"
+	"kestrel.example/skein/lab/swarm/record"
 )
 
 // scenarioText is one kept channel in which nine phones in ten sleep. It uses only keys that aa13b6f9 knows.
@@ -30,11 +25,6 @@ sleep = { share = 0.9, look_every = "20m", cold_share = 0.5 }
 channels = [{ members = %[5]d, rate = %[6]d, author_skew = 0.5, keepers = 3 }]
 `
 
-// progressEvery is the time between two of skein-lab's lines of progress, which progressLine matches.
-const progressEvery = 5 * time.Second
-
-var progressLine = regexp.MustCompile(`(?m)^ *(\d+) s .* (\d+) read$`)
-
 // workload is what all runs of a sweep share.
 type workload struct {
 	phones                   int
@@ -49,51 +39,37 @@ type result struct {
 	drain float64
 }
 
-// measure makes one run, and leaves its scenario, report and progress in files whose paths begin with prefix.
-func (w workload) measure(ctx context.Context, lab, prefix string, rate, seed int) (result, error) {
-	scenario := fmt.Appendf(nil, scenarioText, seed, w.warmup, w.duration, w.settle, w.phones, rate)
-	if err := os.WriteFile(prefix+".toml", scenario, 0o600); err != nil {
-		return result{}, err
+// reader is when one phone's app last woke, and when it last read a message.
+type reader struct{ woke, read time.Duration }
+
+func (r *reader) enter(e record.Event) {
+	switch e.Kind {
+	case record.Woke:
+		r.woke = time.Duration(e.At)
+	case record.Got:
+		r.read = time.Duration(e.At)
+	default:
 	}
-	var progress bytes.Buffer
-	command := exec.CommandContext(ctx, lab, "run", prefix+".toml", "--together", "--json")
-	command.Stderr = &progress
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // so that it deletes the phones' disks
-	// A run that breaks a promise exits with an error too, but still prints its report.
-	output, runErr := command.Output()
-	if err := errors.Join(os.WriteFile(prefix+".json", output, 0o600), os.WriteFile(prefix+".log", progress.Bytes(), 0o600)); err != nil {
-		return result{}, err
-	}
-	var r report.Report
-	if err := json.Unmarshal(output, &r); err != nil {
-		return result{}, fmt.Errorf("no report, see %s.log: %w", prefix, errors.Join(runErr, err))
-	}
-	return w.summarise(r, progress.String()), nil
 }
 
-func (w workload) summarise(r report.Report, progress string) result {
-	goodput := float64(r.GoodputPerS) * float64(w.phones)
-	drain := math.Inf(1)
-	if r.Promises.Lost == 0 {
-		drain = max(0, allReadBy(progress, r.Deliveries+r.Sent)-w.warmup-w.duration).Seconds() // authors read their own messages too
+// measure makes one run, and leaves its scenario, report and progress in files whose paths begin with prefix.
+func (w workload) measure(ctx context.Context, build labrun.Build, prefix string, rate, seed int) (result, error) {
+	scenario, readers := fmt.Appendf(nil, scenarioText, seed, w.warmup, w.duration, w.settle, w.phones, rate), make([]reader, w.phones)
+	r, err := build.Run(ctx, prefix, scenario, func(phone int, e record.Event) { readers[phone].enter(e) }, "--together")
+	return w.summarise(r, readers), err
+}
+
+// summarise takes the drain to be the longest time that any phone needed after the load. A phone that slept on is timed from its wake.
+func (w workload) summarise(r report.Report, readers []reader) result {
+	goodput, drain := float64(r.GoodputPerS)*float64(w.phones), 0.0
+	for _, phone := range readers {
+		drain = max(drain, (phone.read - max(phone.woke, w.warmup+w.duration)).Seconds())
+	}
+	if r.Promises.Lost > 0 {
+		drain = math.Inf(1)
 	}
 	return result{
 		report: r, offered: float64(r.OfferedPerS) * float64(w.phones-1), goodput: goodput,
 		backlog: float64(r.Deliveries+r.Promises.Lost) - goodput*w.duration.Seconds(), drain: drain,
 	}
-}
-
-// allReadBy returns the time of the first line of progress by which the apps had read so many messages. If the run ended
-// before such a line, it returns when the next line was due.
-func allReadBy(progress string, reads int64) time.Duration {
-	var at time.Duration
-	for _, line := range progressLine.FindAllStringSubmatch(progress, -1) {
-		seconds, _ := strconv.Atoi(line[1]) // the pattern matches only digits
-		read, _ := strconv.ParseInt(line[2], 10, 64)
-		at = time.Duration(seconds) * time.Second
-		if read >= reads {
-			return at
-		}
-	}
-	return at + progressEvery
 }

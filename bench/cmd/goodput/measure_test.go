@@ -9,19 +9,19 @@ import (
 )
 
 func TestSummaryOfARun(t *testing.T) {
-	const progress = `  15 s  sending   11 of 11 phones up, 100 sent, 0 unconfirmed, 700 read
-  20 s  settling  11 of 11 phones up, 100 sent, 0 unconfirmed, 1050 read
-`
-	const allRead = "  25 s  settling  11 of 11 phones up, 100 sent, 0 unconfirmed, 1100 read\n  30 s  settling  1100 read\n"
+	const ms = time.Millisecond
 	w := workload{phones: 11, warmup: 5 * time.Second, duration: 10 * time.Second}
 	r := report.Report{Sent: 100, Deliveries: 1000, OfferedPerS: 10, GoodputPerS: 5}
-	for _, text := range []string{progress, progress + allRead} {
-		if got := w.summarise(r, text); got.offered != 100 || got.goodput != 55 || got.backlog != 450 || got.drain != 10 {
-			t.Errorf("offered %v, goodput %v, backlog %v, drain %v", got.offered, got.goodput, got.backlog, got.drain)
-		}
+	awake, asleep := reader{woke: 8000 * ms, read: 17_500 * ms}, reader{woke: 40_000 * ms, read: 41_000 * ms}
+	if got := w.summarise(r, []reader{awake, asleep}); got.offered != 100 || got.goodput != 55 || got.backlog != 450 || got.drain != 2.5 {
+		t.Errorf("offered %v, goodput %v, backlog %v, drain %v", got.offered, got.goodput, got.backlog, got.drain)
+	}
+	asleep.read = 44_000 * ms
+	if got := w.summarise(r, []reader{awake, asleep}); got.drain != 4 {
+		t.Errorf("with a slow sleeper: drain %v", got.drain)
 	}
 	r.Deliveries, r.Promises.Lost = 900, 100
-	if got := w.summarise(r, progress); !math.IsInf(got.drain, 1) || got.backlog != 450 {
+	if got := w.summarise(r, []reader{awake}); !math.IsInf(got.drain, 1) || got.backlog != 450 {
 		t.Errorf("with losses: backlog %v, drain %v", got.backlog, got.drain)
 	}
 }
