@@ -209,3 +209,18 @@ func TestALostOutboxCountsNoConfirmedMessageAsLost(t *testing.T) {
 		}
 	}
 }
+
+// Nothing slows this catch-up, so the receipts must not wait behind it.
+func TestAMessageThatWasWrittenAsleepIsKeptBeforeTheCatchUpEnds(t *testing.T) {
+	w := newWorld(t)
+	ann, _ := farBehind(w)
+	w.hold = nil
+	id := ann.send("hello")
+	w.run(time.Second)
+	ann.phone.Wake(w.now)
+	w.within(5*time.Second, "the receipts", func() bool { return ann.Kept(id) })
+	if ann.Had(id) {
+		t.Error("it was kept only once the log had it")
+	}
+	w.within(time.Second, "the confirmation", func() bool { return ann.State(id) == engine.StateConfirmed })
+}
