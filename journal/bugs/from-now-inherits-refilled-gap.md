@@ -6,3 +6,11 @@
 - **Fix.** Any gap under his floor counts, filled or not, and also if it is no longer among the 256 that a status lists.
 - **Test.** Seen to fail before: `TestAMemberFromNowInheritsNoRefilledGap`.
 - **Cost.** A newcomer that finds no other source gets older messages: 63 in the case (real).
+
+## That fix went too far
+
+It broke `cases/bugs/from_now_gets_all_after_old_gap.py`, which a second model found by running the older cases: a newcomer from now got all 322 older messages in 3 of 3 runs, against 1 in 2 of 2 runs at aa13b6f9 (real).
+A member that had ever had a gap could vouch for no join that preceded its last start.
+
+A gap now counts only if it was not yet in the log at the time of the join. If it was, its cut was borrowed earlier still, and so covers nothing that was written after the join. Both cases then passed (real, one run each).
+`TestAGapThatWasRefilledBeforeAJoinFromNowCostsTheNewcomerNoHistory` was seen to fail before.
