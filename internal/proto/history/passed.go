@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -39,11 +40,21 @@ type question struct {
 	tries int
 	// held is true once the neighbour has said that it holds the ID.
 	held bool
+	// ofLeaver is true if the neighbour is leaving. The member then takes the ID even if it would not otherwise ask for it.
+	ofLeaver bool
 }
 
 // asked returns the index of the open question for id, or -1.
 func (n *neighbour) asked(id wire.ID) int {
 	return slices.IndexFunc(n.questions, func(q question) bool { return q.id == id })
+}
+
+// unanswered counts the open questions that have been sent. The others still wait for their batch.
+func (n *neighbour) unanswered() (count int) {
+	for _, q := range n.questions {
+		count += min(q.tries, 1)
+	}
+	return count
 }
 
 // AskAgain has the present neighbours asked for all the wanted gaps, as after a give-up.
@@ -71,6 +82,12 @@ func (h *History) askNewNeighbour(now mono.Time, p *mesh.Peer) {
 // askForPassed reports whether there is anything to ask for. A neighbour that still has questions to answer gets no more.
 func (h *History) askForPassed(now mono.Time, peers ...*mesh.Peer) bool {
 	ids := h.member.Passed()
+	if len(ids) > askBatch {
+		// A short wake gets through only the first few batches. In a fixed order, gaps that nobody can fill would hide the
+		// rest for ever. The clock is the seed, so that the order differs after a restart too.
+		random := rand.New(rand.NewPCG(uint64(h.member.Wall().UnixNano()), 0))
+		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	}
 	for _, p := range peers {
 		if n := h.neighbours.At(p); len(n.questions) == 0 {
 			for _, id := range ids {
@@ -85,7 +102,7 @@ func (h *History) askForPassed(now mono.Time, peers ...*mesh.Peer) bool {
 func (h *History) askFillers(now mono.Time, ids []wire.ID) {
 	for _, p := range h.member.Peers() {
 		for _, id := range ids {
-			if n := h.neighbours.At(p); n.fills && n.asked(id) < 0 && len(n.questions) < askBatch {
+			if n := h.neighbours.At(p); n.fills && n.asked(id) < 0 && n.unanswered() < 2*askBatch {
 				h.searcher.Ask(now, p, id)
 				h.expect(now, n, id)
 			}
@@ -120,7 +137,8 @@ func (h *History) askBatches(now mono.Time) {
 				h.tellFilled(now, p, q.id)
 			case !came && q.tries < askTries:
 				h.searcher.Ask(now, p, q.id)
-				n.questions = append(n.questions, question{q.id, q.tries + 1, q.held})
+				q.tries++
+				n.questions = append(n.questions, q)
 			}
 		}
 		if len(n.questions) > 0 {
@@ -134,7 +152,7 @@ func (h *History) takeAnswer(now mono.Time, from *mesh.Peer, said frame.Search) 
 	n := h.neighbours.At(from)
 	switch at := n.asked(said.ID); {
 	case !said.Reply:
-	case said.Claim != nil && said.Claim.Hops == 0 && h.member.Seeks(said.ID):
+	case said.Claim != nil && said.Claim.Hops == 0 && (h.member.Seeks(said.ID) || at >= 0 && n.questions[at].ofLeaver):
 		if at < 0 {
 			at = len(n.questions)
 			h.expect(now, n, said.ID)
@@ -147,6 +165,26 @@ func (h *History) takeAnswer(now mono.Time, from *mesh.Peer, said frame.Search) 
 		}
 		n.lacks[said.ID] = true
 	}
+}
+
+// NoteLeaver forgets which gaps a neighbour has said that it lacks, since it is about to delete its copy. It may have got
+// them after it answered, for example as the heir of an earlier leaver.
+func (h *History) NoteLeaver(leaver *mesh.Peer) { h.neighbours.At(leaver).lacks = nil }
+
+// LeaverMayHold reports whether a leaver has yet to say that it lacks one of those gaps. It is asked for each of them.
+func (h *History) LeaverMayHold(now mono.Time, leaver *mesh.Peer, ids []wire.ID) bool {
+	n := h.neighbours.At(leaver)
+	open := make(map[wire.ID]bool, len(n.questions))
+	for _, q := range n.questions {
+		open[q.id] = true
+	}
+	unsure := slices.DeleteFunc(slices.Clone(ids), func(id wire.ID) bool { return n.lacks[id] })
+	for _, id := range unsure {
+		if !open[id] {
+			n.questions, h.batchAt = append(n.questions, question{id: id, ofLeaver: true}), now
+		}
+	}
+	return len(unsure) > 0
 }
 
 // MayGet reports whether a neighbour has yet to say that it lacks one of those gaps. That neighbour is asked.

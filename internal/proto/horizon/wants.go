@@ -59,6 +59,20 @@ func (h *Horizon) Wanted(wants ...Want) []wire.ID {
 	return slices.DeleteFunc(h.store.AllGivenUp(), func(id wire.ID) bool { return !slices.Contains(wants, h.Wants(id)) })
 }
 
+// OwedByLeaver returns the gaps that a leaver must hand on, or say that it lacks, before it deletes its copy: those that the
+// member seeks, and those that its app has given up and that it is sure never to have had.
+func (h *Horizon) OwedByLeaver() []wire.ID {
+	return slices.DeleteFunc(h.store.AllGivenUp(), func(id wire.ID) bool {
+		want := h.Wants(id)
+		return !want.Sought() && (want != IfOffered || h.store.Reason(id) != store.Declined || !h.stillLacks(id))
+	})
+}
+
+// RefillUnsynced reports whether a gap has arrived and is not on disk yet, so that a power loss would open it again.
+func (h *Horizon) RefillUnsynced() bool {
+	return slices.ContainsFunc(h.store.AllGivenUp(), func(id wire.ID) bool { return h.store.Lookup(id) == store.Held && !h.store.Logged(id) })
+}
+
 // outsideSkippedHistory reports whether a gap is a single lacking message, and not the top of some history that the member has skipped.
 func (h *Horizon) outsideSkippedHistory(id wire.ID) bool {
 	waived := h.store.Waived()

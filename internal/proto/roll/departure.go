@@ -43,6 +43,10 @@ type Log interface {
 	// KeepsFrom returns the height from which the log holds all that its bundles depend on. It returns false while the
 	// member cannot vouch for its log.
 	KeepsFrom() (uint64, bool)
+	// NoteLeaver says that a neighbour begins to hand on its log. AwaitsGaps reports whether that log may still fill one of the
+	// member's gaps. A leaver stops naming its bundles at the first that is declined, so the member must ask for its gaps itself.
+	NoteLeaver(leaver *mesh.Peer)
+	AwaitsGaps(leaver *mesh.Peer) bool
 	// Limits returns the member's retention limits, its node's budget included: those that it offers as an heir, and those that it demands of one.
 	Limits() (offered, demanded frame.Limits)
 	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.
@@ -345,6 +349,10 @@ func (k *Keeper) receiveBequest(now mono.Time, from *mesh.Peer, f *frame.Bequest
 		k.ask(now, n)
 		return
 	}
+	if f.Serial != n.lastBequest && (f.Heads || n.lastBequest == 0) { // a handover begins with the heads, if the leaver has any
+		k.member.NoteLeaver(from)
+	}
+	n.lastBequest = f.Serial
 	n.owed, k.due, k.storing = f, now, k.stored // a write that has failed is tried again
 	for _, id := range f.IDs {
 		if k.member.Interest(id, f.Heads) == Wanted {
@@ -366,6 +374,7 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 		}
 		return
 	}
+	awaitsGaps := k.member.AwaitsGaps(p)
 	from, sound := k.member.KeepsFrom()
 	answer := frame.Accepted{Serial: n.owed.Serial, From: from, All: true}
 	if answer.Limits, _ = k.member.Limits(); !p.Dialect().Has(link.Ceilings) {
@@ -375,7 +384,7 @@ func (k *Keeper) answerBequest(now mono.Time, p *mesh.Peer) {
 		interest := k.member.Interest(id, n.owed.Heads)
 		sound, answer.All = sound && interest != Wanted, answer.All && interest == Held
 	}
-	if sound {
+	if sound && !awaitsGaps {
 		n.owed = nil
 		k.send(now, p, pace.Key(frame.KindAccepted, 0), answer.Append(nil))
 	}
