@@ -2,8 +2,11 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // Cay has told Dan that she lacks his gap. She then inherits the lines from members whom Dan cannot reach, and leaves
@@ -117,4 +120,34 @@ func TestALeaverInACrowdFindsAnHeirUnderDefaultSettings(t *testing.T) {
 	s.allArrive(time.Minute)
 	people[7].depart()
 	s.within(time.Minute, "the leaver has gone", people[7].gone)
+}
+
+// A cut names only its latest 256 bursts exactly. The cites of an earlier lone message used to be followed whatever the room.
+func TestARefillOfLoneMessagesPushesNoNewerMessageOut(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, cay, dan := s.trio()
+	dan.retain(1<<20, 0)
+	dan.hears(time.Minute, ann.say("welcome"))
+	s.wait(time.Minute)
+	dan.sleep()
+	var lines []wire.ID
+	for _, size := range slices.Concat(slices.Repeat([]int{10_000}, 200), slices.Repeat([]int{1}, 260)) {
+		lines = append(lines, ann.say(strings.Repeat("x", size)))
+		s.wait(10 * time.Minute)
+	}
+	bob := s.joinFromNow()
+	hello := ann.say("hello")
+	bob.hears(time.Minute, hello)
+	ann.sleep()
+	cay.sleep()
+	dan.wake()
+	dan.hears(3*searchTime, hello)
+	ann.wake()
+	s.wait(3 * time.Minute)
+	_, err := dan.channel.Get(hello)
+	s.expect(err == nil, "Dan still has the newest line: %v", err)
+	s.expect(dan.has(lines[190:]...), "he has refilled what fits")
+	dan.retain(0, 0)
+	dan.hears(15*time.Minute, lines...)
 }

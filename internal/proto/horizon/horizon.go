@@ -129,7 +129,7 @@ func (h *Horizon) IgnoresCites(b *wire.Bundle) bool {
 	if !h.skips(b) {
 		return false
 	}
-	if !b.Solo() || h.store.Old(b) || h.store.Waived().Cut.Names(&b.Messages[0]) {
+	if !b.Solo() || h.store.Old(b) || h.store.Waived().Cut.Names(&b.Messages[0]) || h.endsLimitedStretch(b) {
 		return true
 	}
 	for id, run := b.ID, 0; h.graph.Awaits(id); run++ {
