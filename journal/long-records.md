@@ -24,7 +24,7 @@ We ran builds against each other, with a purge of 7,000 posts and then eight red
 
 Which ones an old moderator loses depends on their IDs. After all had upgraded, each run kept its fleet and got four more.
 
-One record still travels in one call, so a wake must last long enough for the longest: 2 s at 4 Mbit/s.
+A visitor now [reads long records as a stream](bugs/long-mute-outlasts-every-wake.md), so short wakes add up. It still uploads one in a single call, so that wake must last long enough for the longest: 2 s at 4 Mbit/s.
 
 ## On links
 

@@ -73,6 +73,31 @@ probably why three keepers do as well as 21. No promise was broken. The full siz
 | `peak-asleep-three` | 478 ms | 6.5 s | 1,300, 2.3 s, 8.5 s | 186, 0.24, 0.35 | 12.0% | 5.0 Mbit/s |
 | The targets of `peak-asleep` | 300 ms | 0.5 s | p99 1 s | 0.45, 0.6 | 3% | 5 Mbit/s |
 
+## The first feed beside aa13b6f9, on real nodes
+
+These are single runs on a machine that was busy with other work, so they show where to look and do not rank the builds. "Feed" is the first version that
+reads by position. No promise was broken.
+
+`goodput -rates 900,300 -warmup 10s -duration 15s`, on four cores:
+
+| Build | Offered, deliveries a second | Goodput | Backlog | Drain | Confirmation p99 | Wasted |
+| --- | --- | --- | --- | --- | --- | --- |
+| aa13b6f9 | 72,640 | 55,565 | 256,133 | 5.3 s | 14.9 s | |
+| Feed | 73,054 | 69,372 | 55,231 | 1.8 s | 1.3 s | 18% |
+| aa13b6f9 | 193,749 | 56,012 | 2,060,561 | 46.3 s | 37.7 s | |
+| Feed | 193,558 | 45,545 | 2,220,193 | 54.6 s | 28.1 s | 52% |
+
+Past its capacity this feed still does less, and half of the bundle bytes that reach its phones are wasted.
+
+| `behind` | aa13b6f9 | Feed | Target |
+| --- | --- | --- | --- |
+| `long`, on two cores: line share, and peak memory | 0.25, 55 MB | 0.56, 63 MB | 0.85, 64 MB |
+| The same on cores that simulations were using too | 0.18, and unfinished after 46 s | 0.32, 67 MB | |
+| `thin`, on such cores: bytes received for each new byte | 2.55 | 2.10 | 1.4 |
+
+The phone in these workloads is a new member. Simulated, aa13b6f9 links to its keepers and fetches the long backlog as it would from neighbours, so 0.25 is not
+its figure for a visit. In `thin` the feed's phones also ask for many bundles over links, and waste 27%.
+
 ## Phones that give more: the figure for the feed to beat
 
 When keepers are busy, phones serve backlogs. In a trial they gave 6 Mbit/s whatever they had measured of their uplink, offered every 400 ms in place of 750, and went on

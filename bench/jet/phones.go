@@ -19,17 +19,22 @@ import (
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/skein/lab/wakes"
 )
 
 // Phones is a wakes.Load. All channels are subjects of one stream, since a stream for each would need a Raft group for each.
 type Phones struct {
-	cluster *Cluster
+	// OnlyFirst has all wakes go to the first server.
+	OnlyFirst bool
+	cluster   *Cluster
+	// connected holds all the authors, also those that are busy.
+	connected []jetstream.JetStream
 	// written is true for each channel that has a message.
-	written []atomic.Bool
-	authors chan jetstream.JetStream
-	wakes   atomic.Int64
+	written      []atomic.Bool
+	authors      chan jetstream.JetStream
+	wakes, sends atomic.Int64
 }
 
 // Attach makes the stream, and connects the authors.
@@ -43,8 +48,11 @@ func (c *Cluster) Attach(ctx context.Context, channels int) (*Phones, error) {
 	if all.Wait(); len(p.authors) < wakes.Authors {
 		return nil, errors.Join(errs...)
 	}
-	author := <-p.authors
-	p.authors <- author
+	for range wakes.Authors {
+		p.connected = append(p.connected, <-p.authors)
+		p.authors <- p.connected[len(p.connected)-1]
+	}
+	author := p.connected[0]
 	return p, retry(ctx, func(ctx context.Context) error { // until the servers have a leader
 		_, err := author.CreateStream(ctx, jetstream.StreamConfig{Name: "chat", Subjects: []string{"c.*"}, Replicas: replicas, AllowDirect: true})
 		return err
@@ -90,8 +98,27 @@ func subject(channel int) string { return "c." + strconv.Itoa(channel) }
 
 // Send implements wakes.Load.
 func (p *Phones) Send(ctx context.Context) error {
-	channel, author := wakes.Pick(len(p.written)), <-p.authors
+	author := <-p.authors
 	defer func() { p.authors <- author }()
+	return p.publish(ctx, author, wakes.Pick(len(p.written)))
+}
+
+// SendAtOnce is Send for a high rate: its author need not have had the answer for its last message.
+func (p *Phones) SendAtOnce(ctx context.Context) error {
+	return p.publish(ctx, p.connected[int(p.sends.Add(1))%len(p.connected)], wakes.Pick(len(p.written)))
+}
+
+// WriteToAll gives each channel a message.
+func (p *Phones) WriteToAll(ctx context.Context) error {
+	var all errgroup.Group
+	all.SetLimit(len(p.connected))
+	for channel := range p.written {
+		all.Go(func() error { return p.publish(ctx, p.connected[channel%len(p.connected)], channel) })
+	}
+	return all.Wait()
+}
+
+func (p *Phones) publish(ctx context.Context, author jetstream.JetStream, channel int) error {
 	_, err := author.Publish(ctx, subject(channel), wakes.Payload())
 	if err == nil { // a replica may answer a moment before it has applied that
 		time.AfterFunc(time.Second, func() { p.written[channel].Store(true) })
@@ -111,7 +138,11 @@ func (p *Phones) Wake(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plain, err := p.Dial("tcp", p.cluster.Addr(int(p.wakes.Add(1)%replicas)).String())
+	server := int(p.wakes.Add(1) % replicas)
+	if p.OnlyFirst {
+		server = 0
+	}
+	plain, err := p.Dial("tcp", p.cluster.Addr(server).String())
 	if err != nil {
 		return err
 	}

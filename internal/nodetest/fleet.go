@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/webpush"
 )
 
@@ -28,9 +29,9 @@ func StartFleet(t testing.TB, gateway string) (f Fleet) {
 	_, operator, err := ed25519.GenerateKey(nil)
 	Check(err)
 	var listed []fleet.Keeper
-	var conns []*net.UDPConn
+	var conns []*udp.Socket // which a keeper splits into several fronts
 	for range fleet.Seats {
-		dir, conn := t.TempDir(), Must(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))
+		dir, conn := t.TempDir(), Must(udp.Listen(net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))
 		listed = append(listed, fleet.Keeper{Key: wire.KeyOf(Must(skein.InitKeeper(dir))), Addr: netip.MustParseAddrPort(conn.LocalAddr().String())})
 		f.Dirs, conns = append(f.Dirs, dir), append(conns, conn)
 	}

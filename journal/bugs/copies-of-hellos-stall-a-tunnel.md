@@ -32,6 +32,9 @@ The seeds were also chosen because they failed, which flatters every change.
 
 The first change lowers 11 of the 12. The last two show no gain, and are not kept.
 
+On 150 fresh seeds, from 93100000, the fix did not lower the number that fail: two failed before it, and three with it.
+In those two the lost deliveries fell from 424 to 273 and from 462 to 215. The third lost 12, to a phone that joins from now.
+
 ## What is left in the four seeds
 
 The fix gives each wake more round trips. It does not make the wakes add up, and each seed also has a step that starts again in every wake.
@@ -44,4 +47,5 @@ The fix gives each wake more round trips. It does not make the wakes add up, and
 | 91740246 | Six phones are still joining, five of them from now. Learning the fleet takes a link, two frames, a handshake and a call. Choosing a start takes a link, the heads of three neighbours and the download of a cut. Nothing of either is stored before it ends. This has nothing to do with fetching. |
 
 Seeds 91740029 and 91740246 [have been fixed since](newcomers-wakes-never-add-up.md), and had further causes.
-`TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels` has the other two.
+With the feed, 91740219 passes. In 91740168 the low branch arrives, and the phone then fails to end its search for a message that nobody holds any more, since that needs links.
+`TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels` has that seed.

@@ -2,8 +2,11 @@
 
 - **Found by** a model acting as tester.
 - **How it showed** (real). A mute that keeps 3,000 posts has 60 KB. A member on 128 kbit/s woke 25 times for 3 s. It never got the mute, and each `Sync` failed.
-- **Cause.** A record [travels in one call](../long-records.md), which needs about 4 s on that line. At each sleep `stopRecording` cancels the call, and the bytes so far are dropped.
-- **Traced** (real, one run each). The 25 wakes of 3 s downloaded 1,100 KB, and never finished the record. With wakes of 8 s, the first downloaded 68 KB and the case passed. So the one cause is that the bytes of a record do not add up across wakes.
-- **Open.** No fix has been tried.
-- **Options, not built.** A question could name an offset, and the visitor store the parts, as `visit/parts.go` does for bundles. That needs an addition to the protocol. Shorter records would make [half a mute](half-of-mute-voids-kept-posts.md) common at nodes of earlier releases.
-- **Test.** `long_mute_outlasts_every_wake` is expected to fail. In its control the record is short.
+- **Cause.** A record [travelled in one call](../long-records.md), which needs about 4 s on that line. Each sleep cancelled the call, and dropped the bytes so far.
+- **Fix.** A keeper's answer only names the records of over 2 KB. The visitor now reads those as a [stream](../transfer.md), and stores the bytes that it has of an unfinished one,
+  every second and when it falls asleep. The next wake asks any keeper for the rest. The feed pauses meanwhile, so that records come first.
+  In the same case the member now has the mute after 2 wakes and 80 KB (real, one run).
+- **A keeper of the last release** refuses the stream, and the visitor then asks it for the record in one call, as before.
+- **Not covered.** A moderator still uploads a record in one call, so its wake must last long enough for that.
+- **Tests.** `TestShortWakesOnAThinLineAddUpToALongRecord`, seen to fail, and the case `long_mute_outlasts_every_wake`.
+- **What the test also found.** Its line is a policer with a round trip of 10 ms. The transfer's smallest window of three packets was twenty times too much for it, and the transfer took the silences between the few packets that passed for outages of a radio. Both are fixed.

@@ -29,5 +29,9 @@ func (c chargedCodec) VerifySignature(key wire.Key, message []byte, signature wi
 
 func (c chargedCodec) charge(signatures int) {
 	c.phone.checks += signatures
+	if cpu := c.phone.keeperCPU; cpu != nil {
+		cpu.onAnyCore(c.phone.stepAt, time.Duration(signatures)*keeperSignature)
+		return
+	}
 	c.phone.clock = c.phone.clock.Add(time.Duration(signatures) * c.phone.cost.Verify)
 }

@@ -28,13 +28,14 @@ type Fleet struct {
 	// Introducers are those of the channels that are attached.
 	Introducers []string
 	skein, dir  string
+	flags       []string
 	operator    ed25519.PrivateKey
 	pass        fleet.Pass
 }
 
-// StartFleet runs the binary skein on new folders in dir. The caller must call Stop, also after an error.
-func StartFleet(ctx context.Context, binary, dir string, network Network) (*Fleet, error) {
-	f := &Fleet{Servers: &Servers{Network: network}, skein: binary, dir: dir, operator: newKey()}
+// StartFleet runs the binary skein on new folders in dir, with any further flags. The caller must call Stop, also after an error.
+func StartFleet(ctx context.Context, binary, dir string, network Network, flags ...string) (*Fleet, error) {
+	f := &Fleet{Servers: &Servers{Network: network}, skein: binary, dir: dir, flags: flags, operator: newKey()}
 	var keepers []fleet.Keeper
 	for i := range fleet.Seats {
 		key, err := skein.InitKeeper(f.folder(i))
@@ -65,7 +66,7 @@ func (f *Fleet) folder(keeper int) string { return filepath.Join(f.dir, strconv.
 
 func (f *Fleet) start(ctx context.Context, keeper int) error {
 	args := []string{"keeper", "run", f.folder(keeper), "--list", filepath.Join(f.dir, "list"), "--log-level", "warn"}
-	return f.Launch(keeper, exec.CommandContext(ctx, f.skein, args...)) //nolint:gosec // the user names the binary
+	return f.Launch(keeper, exec.CommandContext(ctx, f.skein, append(args, f.flags...)...)) //nolint:gosec // the user names the binary
 }
 
 // AwaitReady returns once every keeper has that many channels, counts for all of them and lacks nothing.
@@ -101,8 +102,19 @@ func (f *Fleet) Restart(ctx context.Context, wipe bool, meanwhile func()) (time.
 			return 0, err
 		}
 	}
+	return f.timeStart(ctx, 0)
+}
+
+// Replace kills a keeper, and starts it from another binary. It returns the time from the start until all are ready.
+func (f *Fleet) Replace(ctx context.Context, keeper int, binary string) (time.Duration, error) {
+	f.kill(keeper)
+	f.skein = binary
+	return f.timeStart(ctx, keeper)
+}
+
+func (f *Fleet) timeStart(ctx context.Context, keeper int) (time.Duration, error) {
 	began := time.Now()
-	if err := f.start(ctx, 0); err != nil {
+	if err := f.start(ctx, keeper); err != nil {
 		return 0, err
 	}
 	err := f.AwaitReady(ctx, 0)

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
@@ -43,6 +45,24 @@ type channel struct {
 	mu sync.Mutex
 	// heads are those of the kept messages, in ascending order. The slice is only replaced.
 	heads []wire.ID
+}
+
+// newestHeads returns what a new message cites.
+func (c *channel) newestHeads() []wire.ID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.heads[max(0, len(c.heads)-mostDeps):]
+}
+
+// advance takes a message that has been kept.
+func (c *channel) advance(deps []wire.ID, kept wire.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heads = slices.DeleteFunc(append(slices.Clone(c.heads), kept), func(id wire.ID) bool {
+		_, cited := slices.BinarySearchFunc(deps, id, wire.ID.Compare)
+		return cited
+	})
+	slices.SortFunc(c.heads, wire.ID.Compare)
 }
 
 type author struct {
@@ -135,11 +155,23 @@ func (p *Phones) linger(ctx context.Context, a *author) {
 
 // Send gives a message to all three keepers, and waits until it is kept.
 func (p *Phones) Send(ctx context.Context) error {
-	c, a := &p.channels[Pick(len(p.channels))], <-p.authors
+	return p.sendIn(ctx, &p.channels[Pick(len(p.channels))])
+}
+
+// WriteToAll gives each channel a message.
+func (p *Phones) WriteToAll(ctx context.Context) error {
+	var all errgroup.Group
+	all.SetLimit(Authors)
+	for i := range p.channels {
+		all.Go(func() error { return p.sendIn(ctx, &p.channels[i]) })
+	}
+	return all.Wait()
+}
+
+func (p *Phones) sendIn(ctx context.Context, c *channel) error {
+	a := <-p.authors
 	defer func() { go p.linger(ctx, a) }()
-	c.mu.Lock()
-	deps := c.heads[max(0, len(c.heads)-mostDeps):]
-	c.mu.Unlock()
+	deps := c.newestHeads()
 	b := wire.NewSolo(c.id, a.key, wire.Nonce{1}, deps, Payload())
 	var views [fleet.Seats]fleet.View // of the receipts
 	var latest fleet.View
@@ -168,10 +200,7 @@ func (p *Phones) Send(ctx context.Context) error {
 		cancel()
 	}
 	if kept {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.heads = slices.DeleteFunc(append(slices.Clone(c.heads), b.ID), func(id wire.ID) bool { return slices.Contains(deps, id) })
-		slices.SortFunc(c.heads, wire.ID.Compare)
+		c.advance(deps, b.ID)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -80,7 +81,8 @@ func (r Result) String() string {
 
 // Outcome describes the calls of one run.
 type Outcome struct {
-	Calls, Failed int
+	// InTime counts those that ended while the load lasted. Past a server's capacity, it shows that capacity.
+	Calls, Failed, InTime int
 	// The times are from when a call was due. One that failed counts with the time that it took.
 	P50, P99, Max time.Duration
 	// Err is that of some call that failed.
@@ -92,6 +94,7 @@ func Run(ctx context.Context, perSecond int, duration time.Duration, call func(c
 	count := int(duration.Seconds() * float64(perSecond))
 	took, errs, began := make([]time.Duration, count), make([]error, count), time.Now()
 	var all sync.WaitGroup
+	var inTime atomic.Int64
 	for i := range count {
 		due := began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))
 		time.Sleep(time.Until(due))
@@ -99,15 +102,23 @@ func Run(ctx context.Context, perSecond int, duration time.Duration, call func(c
 			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			errs[i] = call(ctx)
-			took[i] = time.Since(due)
+			if took[i] = time.Since(due); errs[i] == nil && time.Since(began) <= duration {
+				inTime.Add(1)
+			}
 		})
 	}
-	if all.Wait(); count == 0 {
+	all.Wait()
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	return summarise(took, len(errs), int(inTime.Load()), errs)
+}
+
+func summarise(took []time.Duration, failed, inTime int, errs []error) Outcome {
+	count := len(took)
+	if count == 0 {
 		return Outcome{}
 	}
 	slices.Sort(took)
-	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
-	return Outcome{Calls: count, Failed: len(errs), P50: took[count/2], P99: took[count*99/100], Max: took[count-1], Err: errors.Join(errs[:min(1, len(errs))]...)}
+	return Outcome{Calls: count, Failed: failed, InTime: inTime, P50: took[count/2], P99: took[count*99/100], Max: took[count-1], Err: errors.Join(errs[:min(1, len(errs))]...)}
 }
 
 func (o Outcome) String() string {

@@ -75,6 +75,17 @@ type usage struct {
 	resident int
 }
 
+// UseDuring waits for a time, and describes what the servers have taken in it.
+func (s *Servers) UseDuring(duration time.Duration) (string, error) {
+	before, err := s.usage()
+	began := time.Now()
+	time.Sleep(duration)
+	after, laterErr := s.usage()
+	seconds := time.Since(began).Seconds()
+	first, all := (after.first-before.first).Seconds()/seconds, (after.all-before.all).Seconds()/seconds
+	return fmt.Sprintf("cores %.2f, of all three %.2f; %d MB", first, all, after.resident/1e6), errors.Join(err, laterErr)
+}
+
 func (s *Servers) usage() (u usage, err error) {
 	for i, cmd := range s.processes {
 		process, err := procfs.NewProc(cmd.Process.Pid)

@@ -21,6 +21,7 @@ const usage = `Usage:
   skein-bench run [flags] FILE              one run of one system; prints its report as JSON
   skein-bench slice [flags] FILE HOST...    one machine's part of a run, for skein-lab examine and judge
   skein-bench wakes [flags] SYSTEM          cold wakes and sends at three servers: nats, or the path of skein
+  skein-bench keeper [flags] SYSTEM...      the capacity of one server, for several systems in turn
   skein-bench table REPORT...               reports side by side, as a Markdown table
   skein-bench csv REPORT...                 the same as CSV, for cmd/plot
 
@@ -47,6 +48,8 @@ func dispatch(ctx context.Context, args []string) error {
 		return sliceCommand(ctx, args[1:])
 	case "wakes":
 		return wakesCommand(ctx, args[1:])
+	case "keeper":
+		return keeperCommand(ctx, args[1:])
 	case "nats-server":
 		return jet.Serve(ctx, strings.Join(args[1:], ""))
 	case "table":

@@ -8,11 +8,21 @@ import "kestrel.example/skein/internal/base/mono"
 type Job struct {
 	// Run must touch nothing that the node or another job may use meanwhile, its random generators included.
 	Run func()
+	// Batch, unless nil, lets a driver that has several such jobs waiting do their work together, in place of their Runs.
+	Batch Batchable
 	// Waits is true if Run mostly waits for the network, and so takes no core from other jobs.
 	Waits bool
 	// Done is an input to the node, after Run. The link or channel that the job was for may be gone by then.
 	// It is never called if the node closes first.
 	Done func(now mono.Time)
+}
+
+// Batchable is work that costs less when much of it is done at once, such as checking signatures.
+type Batchable interface {
+	// Size returns how many signatures it has.
+	Size() int
+	// RunWith does its own work, and that of the others.
+	RunWith(others []Batchable)
 }
 
 // Queue holds the jobs that the present input has started, until its end. The zero value is empty.

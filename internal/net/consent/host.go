@@ -1,6 +1,9 @@
 package consent
 
-import "net/netip"
+import (
+	"net/netip"
+	"slices"
+)
 
 // maxAsked bounds the questions that a Host remembers. A tunnel asks again with each packet.
 const maxAsked = 1024
@@ -21,6 +24,14 @@ func (h *Host) In(from netip.AddrPort, datagram []byte) []byte {
 		h.asked[from] = e.ask
 	}
 	return packet
+}
+
+// Peek is In without its effects: it changes neither the datagram nor any Host.
+func Peek(datagram []byte) []byte {
+	if len(datagram) > 0 && datagram[0] == kindEnvelope {
+		_, datagram = unwrap(slices.Clone(datagram))
+	}
+	return datagram
 }
 
 // Out returns the datagram for a packet. It is valid until the next call.

@@ -1,10 +1,11 @@
 package session
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -21,23 +22,40 @@ func TestASessionRegainsItsSpeedOnALongerRoute(t *testing.T) {
 }
 
 func TestJitterIsNoQueue(t *testing.T) {
-	var d delay
-	l, queued := newLine(1, link.Secure{}), 0
-	for i := range 1000 {
-		if d.queues(mono.Time(1+i), time.Duration(80+l.rand.IntN(200))*time.Millisecond) {
-			queued++
-		}
+	took := func(a access) (took time.Duration) {
+		n := newNetwork(t, 1, a, 1, 1)
+		n.ask(0, MaxMessage, func(d time.Duration) { took = d })
+		n.run(time.Minute, func() bool { return took > 0 })
+		return took
 	}
-	if queued > 250 {
-		t.Errorf("%d of 1,000 round trips showed a queue", queued)
+	steady, jittery := took(access{mbit: 5, trip: 180 * ms}), took(access{mbit: 5, trip: 80 * ms, jitter: 100 * ms})
+	if jittery == 0 || jittery > 2*steady {
+		t.Errorf("a long answer takes %v at round trips of 80 to 280 ms, and %v at a steady 180 ms", jittery, steady)
 	}
 }
 
 func TestAQueueThatGrowsIsNoJitter(t *testing.T) {
-	var d delay
-	for i := range 100 {
-		if queued := time.Duration(2*i) * time.Millisecond; !d.queues(mono.Time(1+i), 80*time.Millisecond+queued) && queued > 60*time.Millisecond {
-			t.Fatalf("a queue of %v did not show", queued)
-		}
+	n, answered := newNetwork(t, 1, access{mbit: 1, queue: 5 * time.Second}, 1, 1), false
+	n.ask(0, MaxMessage, func(time.Duration) { answered = true })
+	if n.run(time.Minute, func() bool { return answered }); !answered || quantile(n.down.waits, 0.5) > 100*ms {
+		t.Errorf("answered: %v; half of the packets waited over %v", answered, quantile(n.down.waits, 0.5))
+	}
+}
+
+// BenchmarkLongAnswers reports the simulated time of one call for 100 KB and for 1 MB. A long request behaves alike.
+func BenchmarkLongAnswers(b *testing.B) {
+	for _, a := range []access{{mbit: 0.5}, {mbit: 0.5, loss: 0.15}, {mbit: 2}, {mbit: 2, loss: 0.15}, {mbit: 5, trip: 180 * ms}, {mbit: 10}, {mbit: 10, loss: 0.15}, {mbit: 100}} {
+		b.Run(fmt.Sprintf("%gM-loss%.0f-trip%v", a.mbit, 100*a.loss, cmp.Or(a.trip, 90*ms)), func(b *testing.B) {
+			for _, size := range []int{100_000, 1_000_000} {
+				var times []time.Duration
+				for i := range 9 {
+					n := newNetwork(b, *firstSeed+uint64(i), a, 1, 1)
+					n.ask(0, size, func(took time.Duration) { times = append(times, took) })
+					n.run(10*time.Minute, func() bool { return len(times) > i })
+				}
+				b.ReportMetric(float64(quantile(times, 0.5)/ms), fmt.Sprintf("ms-%dKB", size/1000))
+			}
+			b.ReportMetric(0, "ns/op")
+		})
 	}
 }

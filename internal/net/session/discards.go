@@ -2,11 +2,14 @@ package session
 
 import "kestrel.example/skein/internal/format/wire"
 
-// This file reports the bytes of long answers that reach a caller in vain. An answer that needs several packets is nearly always
+// This file reports the bytes of streams and long answers that reach a caller in vain. An answer that needs several packets is nearly always
 // a page of bundles. Short answers, such as those to looks, are left out.
 
 // OnDiscard sets a function that is told of such bytes. It must not call the endpoint.
-func (e *Endpoint) OnDiscard(report func(bytes int)) { e.discarded = report }
+func (e *Endpoint) OnDiscard(report func(bytes int)) {
+	e.discarded = report
+	e.reader.OnDiscard(report)
+}
 
 func (e *Endpoint) discard(bytes int) {
 	if e.discarded != nil && bytes > 0 {

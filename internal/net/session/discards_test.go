@@ -37,3 +37,17 @@ func TestDiscardedBytesAreReported(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRestOfACancelledStreamIsReportedAsDiscarded(t *testing.T) {
+	n, discarded := newNetwork(t, 1, access{mbit: 8, trip: 100 * ms, queue: 200 * ms}, 1, 1), 0
+	n.nodes[0].OnDiscard(func(bytes int) { discarded += bytes })
+	s := n.read(0, 0, 10<<20)
+	if n.run(time.Minute, func() bool { return s.got > 2<<20 }); discarded > 0 {
+		t.Errorf("%d bytes were reported on a line that loses nothing", discarded)
+	}
+	n.nodes[0].Cancel(s.call)
+	// The line carries 1 MB a second, and the server stops after about a round trip.
+	if n.run(time.Minute, nil); discarded < 50_000 || discarded > 400_000 {
+		t.Errorf("%d bytes were reported", discarded)
+	}
+}

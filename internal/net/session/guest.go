@@ -5,18 +5,21 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/transfer"
 )
 
 const (
 	// guestIdle is the silence after which a server forgets a session. Its caller has done so first.
 	guestIdle = callerIdle + 5*time.Second
-	// maxGuests bounds a server's sessions, and maxGreetings the handshakes that wait for a core. Further hellos get no answer.
-	maxGuests, maxGreetings = 1 << 18, 2048
+	// maxGuests bounds a server's sessions, and MaxGreetings the handshakes that wait for a core. Further hellos get no answer,
+	// except that a new session replaces the oldest one whose caller has sent nothing since its hello.
+	maxGuests, MaxGreetings = 1 << 18, 2048
 	// Nor do they while a handshake has waited for longestQueue. A caller makes its hello anew after helloLife, so with a longer
 	// queue all the work would be for nothing.
 	longestQueue = helloLife / 10
@@ -31,12 +34,18 @@ type guest struct {
 	*stream
 	hello fingerprint
 	key   wire.Key
+	// streams is nil until the session's first read.
+	streams *transfer.Sender
 	// counted is its part of the endpoint's held bytes, and countedUnsent its part of the unsent ones.
 	counted, countedUnsent int
 	// unproved is true until a packet has shown that the caller gets what is sent to its address. Meanwhile hellos counts those that wait for an answer.
 	unproved bool
 	hellos   int
-	ended    bool
+	// awaited counts the early calls that a remote handler has yet to answer. Ticket, unless nil, follows their answers.
+	awaited int
+	ticket  []byte
+	// ended is the only field that a remote handler reads and the endpoint changes.
+	ended atomic.Bool
 }
 
 // Request is one call, as its server sees it.
@@ -47,20 +56,33 @@ type Request struct {
 
 	guest  *guest
 	number uint64
+	// post is nil unless the request is remote.
+	post Poster
 }
 
 // From returns the caller's key, which the handshake has proved.
 func (r Request) From() wire.Key { return r.guest.key }
 
 // Open reports whether an answer could still reach the caller.
-func (r Request) Open() bool { return !r.guest.ended }
+func (r Request) Open() bool { return !r.guest.ended.Load() }
 
 // Answer sends the answer with the next Flush. It must be at most MaxMessage long, and must not change afterwards.
 func (r Request) Answer(answer []byte) {
-	if g := r.guest; !g.ended {
+	if g := r.guest; r.post != nil {
+		r.answerRemotely(answer)
+	} else if r.Open() {
+		if g.streams != nil {
+			g.streams.Stop(r.number)
+		}
 		g.enqueue(r.number, answer)
 		g.endpoint.touch(&g.timer)
 	}
+}
+
+// HangUp ends the request's session, for a handler that can neither answer the request nor keep it. The caller then begins another.
+func (r Request) HangUp() {
+	r.guest.broken = true
+	r.guest.endpoint.touch(&r.guest.timer)
 }
 
 // Guests returns how many sessions the server has.
@@ -69,19 +91,41 @@ func (e *Endpoint) Guests() int { return len(e.guests) }
 // Load is what callers have asked of a server.
 type Load struct {
 	Sessions int `json:"sessions"`
-	// Handshakes counts those since the start, and TurnedAway the hellos for which it had no time or room.
+	// Handshakes counts the sessions that have begun since the start, and Resumed those of them that needed only a ticket.
 	Handshakes uint64 `json:"handshakes"`
+	Resumed    uint64 `json:"resumed"`
+	// TurnedAway counts the hellos for which it had no time or room.
 	TurnedAway uint64 `json:"turned_away"`
+	// BoardAnswers counts the calls that a keeper's fronts have answered without its engine. The endpoint leaves it at zero.
+	BoardAnswers uint64 `json:"board_answers"`
 }
 
 // Load returns a snapshot.
-func (e *Endpoint) Load() Load { return Load{e.Guests(), e.handshakes, e.turnedAway} }
+func (e *Endpoint) Load() Load { return e.load.Plus(Load{Sessions: e.Guests()}) }
+
+// Plus returns the load of two endpoints together.
+func (l Load) Plus(other Load) Load {
+	return Load{l.Sessions + other.Sessions, l.Handshakes + other.Handshakes, l.Resumed + other.Resumed, l.TurnedAway + other.TurnedAway, l.BoardAnswers + other.BoardAnswers}
+}
+
+// oldestUnproved returns the oldest guest that has sent only hellos, or nil.
+func (e *Endpoint) oldestUnproved() *guest {
+	for ; len(e.unproved) > 0; e.unproved[0], e.unproved = nil, e.unproved[1:] {
+		if g := e.unproved[0]; g.unproved && !g.ended.Load() {
+			return g
+		}
+	}
+	e.unproved = nil
+	return nil
+}
+
+func (e *Endpoint) full() bool { return len(e.guests) >= maxGuests/e.config.Shares }
 
 func (e *Endpoint) overloaded(now mono.Time) bool {
 	for len(e.line) > 0 && e.greetings[e.line[0].session] != e.line[0] {
 		e.line[0], e.line = nil, e.line[1:]
 	}
-	return len(e.guests) >= maxGuests || len(e.line) >= maxGreetings || len(e.line) > 0 && now.Sub(e.line[0].cameAt) > longestQueue
+	return len(e.line) >= MaxGreetings/e.config.Shares || len(e.line) > 0 && now.Sub(e.line[0].cameAt) > longestQueue
 }
 
 func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte) {
@@ -102,13 +146,23 @@ func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byt
 }
 
 func (e *Endpoint) takeHello(now mono.Time, from netip.AddrPort, mark fingerprint, packet []byte) {
-	overloaded := e.overloaded(now)
-	first := len(e.line) > 0 && len(e.guests) < maxGuests && e.jumpsLine(now, from)
-	if overloaded && !first {
-		e.turnedAway++
+	if e.full() && e.oldestUnproved() == nil {
+		e.load.TurnedAway++
 		return
 	}
-	hello, packet, seed := &greeting{fingerprint: mark, cameAt: now}, slices.Clone(packet), make([]byte, 32)
+	hello := &greeting{fingerprint: mark, cameAt: now}
+	if hello.resume(now, e.Tickets, e.config.Entropy, packet) {
+		e.load.Resumed++
+		e.admit(now, from, hello)
+		return
+	}
+	overloaded := e.overloaded(now)
+	first := len(e.line) > 0 && e.jumpsLine(now, from)
+	if overloaded && !first {
+		e.load.TurnedAway++
+		return
+	}
+	packet, seed := slices.Clone(packet), make([]byte, 32)
 	if _, err := io.ReadFull(e.config.Entropy, seed); err != nil {
 		return
 	}
@@ -140,44 +194,75 @@ func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
 	if delete(e.greetings, hello.session); hello.reply == nil {
 		return
 	}
-	e.handshakes++
+	if oldest := e.oldestUnproved(); oldest != nil && e.full() {
+		oldest.end()
+	}
+	e.load.Handshakes++
 	g := &guest{hello: hello.fingerprint, key: hello.from}
-	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.out, hello.in, serverWindow)
+	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.keys.toCaller, hello.keys.toServer, serverWindow)
 	g.unproved, g.hellos = true, 1+hello.copies
 	g.timer, e.guests[hello.session] = e.newTimer(g.step), g
+	e.unproved = append(e.unproved, g)
 	e.touch(&g.timer)
 	r := wire.NewReader(hello.requests)
-	g.readChunks(&r, func(number uint64, body []byte) { e.Handler(now, Request{body, true, g, number}) })
+	g.readChunks(&r, func(number uint64, body []byte) {
+		e.Handler(now, Request{Body: body, Early: true, guest: g, number: number})
+	})
+	if wantsTicket := r.Byte() == ticketRequest[1]; wantsTicket && e.Tickets != nil {
+		g.ticket = e.Tickets.seal(now, e.config.Entropy, ticketContent{hello.from, hello.keys.next, hello.expiresAt})
+	}
 }
 
 func (g *guest) receive(now mono.Time, packet []byte) {
 	e := g.endpoint
-	if !g.stream.receive(now, packet, idEnd, func(number uint64, body []byte) { e.Handler(now, Request{body, false, g, number}) }) {
+	if !g.stream.receive(now, packet, idEnd, func(number uint64, body []byte) { e.Handler(now, Request{Body: body, guest: g, number: number}) }) {
 		return
 	}
+	g.prove()
+}
+
+// prove notes that a genuine packet has come from the caller's address, and has the next Flush look at the session.
+func (g *guest) prove() {
 	if g.unproved {
 		g.unproved, g.header = false, append([]byte{kindToCaller}, g.hello.session[:]...)
 	}
-	e.touch(&g.timer)
+	g.endpoint.touch(&g.timer)
 }
 
 func (g *guest) step(now mono.Time) mono.Time {
+	if g.ended.Load() {
+		return mono.Never
+	}
 	e := g.endpoint
 	endAt := g.heardAt.Add(guestIdle)
 	held := g.queued + g.assembling
 	e.held, g.counted = e.held+held-g.counted, held
 	e.unsent, g.countedUnsent = e.unsent+g.queued-g.countedUnsent, g.queued
-	if g.ended = g.broken || now >= endAt || held > maxHeld || held > fairHeld && e.held > maxHeldByAll; g.ended {
-		e.held, e.unsent = e.held-held, e.unsent-g.queued
-		delete(e.guests, g.hello.session)
-		g.sender, g.receiver = sender{}, receiver{} // a request that waits may keep the guest for long
+	if g.broken || now >= endAt || held > maxHeld || held > fairHeld && e.held > maxHeldByAll/e.config.Shares {
+		g.end()
 		return mono.Never
 	}
 	if g.unproved {
+		if heldUntil := g.heardAt.Add(longestHold); g.awaited > 0 && now < heldUntil {
+			return heldUntil
+		}
 		g.welcome(now)
 		return endAt
 	}
 	return min(endAt, g.flush(now))
+}
+
+func (g *guest) end() {
+	e := g.endpoint
+	g.ended.Store(true)
+	e.held, e.unsent = e.held-g.counted, e.unsent-g.countedUnsent
+	e.plan(&g.timer, mono.Never)
+	delete(e.guests, g.hello.session)
+	if g.streams != nil {
+		g.streams.Close()
+	}
+	g.sender, g.receiver = sender{}, receiver{} // a request that waits may keep the guest for long
+	e.oldestUnproved()                          // lets go of the guests that have ended
 }
 
 // welcome answers each hello with one packet that is no longer.
@@ -186,6 +271,10 @@ func (g *guest) welcome(now mono.Time) {
 		return
 	}
 	if len(g.flight) == 0 {
+		if g.ticket != nil {
+			g.enqueue(ticketCall, g.ticket)
+			g.ticket = nil
+		}
 		g.cut(min(g.hello.size-welcomeOverhead, segmentSize-replySize))
 	}
 	g.transmit(now, g.flight[0], g.hellos)

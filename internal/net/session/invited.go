@@ -36,6 +36,7 @@ func (e *Endpoint) Invite(now mono.Time, caller netip.AddrPort, rate float64) {
 	}
 	maps.DeleteFunc(e.invited, func(_ netip.Addr, until mono.Time) bool { return until <= now })
 	e.invited[caller.Addr()], e.pace = now.Add(invitationLife), flow.Limit{Rate: rate, Burst: pacedBurst}
+	e.SetBudget(rate)
 	for range 2 {
 		e.config.Send(caller, append([]byte{kindToCaller}, make([]byte, idEnd)...)) // for no session
 	}

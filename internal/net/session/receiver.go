@@ -45,7 +45,7 @@ const chunkCost = 64
 
 // appendChunk appends the bytes of a message from one offset to another.
 func appendChunk(b []byte, call uint64, message []byte, from, to int) []byte {
-	if to-from == len(message) {
+	if to-from == len(message) && call != ticketCall { // a zero would begin the padding
 		b = binary.AppendUvarint(b, call<<1)
 	} else {
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, call<<1|1), uint64(len(message))), uint64(from))

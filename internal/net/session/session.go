@@ -1,10 +1,13 @@
 // Package session carries calls from one node to another, outside any channel: a request, and later its answer.
 //
+// The answer may also be a stream of bytes: see read.go.
+//
 // A caller needs only the server's key and address. One handshake proves both keys, and its first packet already holds
 // the calls that change nothing. A call is repeated until it is answered, over any number of handshakes, so a server
 // may get it more than once.
 //
-//	hello    0x21 | Noise message of { caller's key[32] | chunks | zeros }
+//	hello    0x21 | Noise message of { caller's key[32] | chunks | padding }
+//	padding  0 | 1, if the caller wants a resumption ticket | zeros
 //	welcome  0x22 | session[8] | Noise message[48] | counter[4] | sealed content
 //	data     0x23 to the server, or 0x24 | session[8] | counter[4] | sealed content, or none for a goodbye
 //	content  highest counter had | packets had | seconds between pings[1] | round trip in ms
@@ -14,7 +17,7 @@
 //	chunk    call*2 | length, message;  or  call*2 + 1 | whole length | offset | length, part
 //
 // The handshake is Noise IK, between the nodes' keys as RFC 7748 maps them. A hello can be replayed, so it gets one packet
-// that is no longer.
+// that is no longer. A caller that has been to the server before spares it the handshake's arithmetic: see resume.go.
 package session
 
 import (
@@ -23,11 +26,14 @@ import (
 	"net/netip"
 	"time"
 
+	"golang.org/x/crypto/chacha20poly1305"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/base/ranked"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/transfer"
 )
 
 // MaxMessage is the longest request or answer, in bytes.
@@ -39,6 +45,8 @@ const (
 	kindWelcome
 	kindToServer
 	kindToCaller
+
+	kindResume, kindRequest, kindCell = 0x28, 0x29, 0x2a
 )
 
 // id names a session at both ends. It is the start of the caller's ephemeral key, and follows the kind in every packet.
@@ -48,11 +56,21 @@ const idEnd = 1 + len(id{})
 
 // Owns reports whether a packet is for Endpoint.Receive.
 func Owns(packet []byte) bool {
-	return len(packet) > idEnd && packet[0] >= kindHello && packet[0] <= kindToCaller
+	return len(packet) > idEnd && (packet[0] >= kindHello && packet[0] <= kindToCaller || packet[0] >= kindResume && packet[0] <= kindCell)
 }
 
-// IsHello reports whether a packet begins a handshake, which is all that costs a server public-key arithmetic.
-func IsHello(packet []byte) bool { return Owns(packet) && packet[0] == kindHello }
+// IsHello reports whether a packet begins a session.
+func IsHello(packet []byte) bool {
+	return Owns(packet) && (packet[0] == kindHello || packet[0] == kindResume)
+}
+
+// IsResumingHello reports whether a packet is a hello with a ticket.
+func IsResumingHello(packet []byte) bool { return Owns(packet) && packet[0] == kindResume }
+
+// ForServer reports whether a packet is a caller's, to a server.
+func ForServer(packet []byte) bool {
+	return IsHello(packet) || Owns(packet) && (packet[0] == kindToServer || packet[0] == kindRequest)
+}
 
 // Server is whom a call is for.
 type Server struct {
@@ -73,6 +91,12 @@ type Config struct {
 	Silent func(Server)
 	// Lag, unless nil, returns how late the node reads its packets. So long a silence is not the server's.
 	Lag func() time.Duration
+	// Back, unless nil, takes the functions of [Request.Back]. It must not run them before it returns.
+	Back func(func(now mono.Time))
+	// Shares, if over 1, is the number of endpoints among which one server divides its callers. Each takes that share of the server's limits.
+	Shares int
+	// Room, unless nil, returns how many more bytes the sinks of the node's reads can take. Each Flush asks it while a session has reads.
+	Room func() int
 }
 
 // Endpoint is a node's end of all its sessions. Its owner calls Flush after each input.
@@ -81,16 +105,23 @@ type Endpoint struct {
 	self   identity
 	// Handler, unless nil, makes the node a server. It takes each request, and may keep its body.
 	Handler func(now mono.Time, r Request)
+	// Tickets, unless nil, has the server issue resumption tickets, and honour them.
+	Tickets *TicketKeys
 
 	inviting
+	transfers
 
 	callers   map[Server]*caller
 	dialled   map[id]*caller
 	guests    map[id]*guest
 	greetings map[id]*greeting
 	// line has the greetings in the order in which they came, and some that have ended.
-	line                   []*greeting
-	handshakes, turnedAway uint64
+	line []*greeting
+	// unproved has the guests that have sent only hellos, oldest first, and some that have since sent more or ended.
+	unproved []*guest
+	load     Load
+	// tickets holds the one that the node may show each server next.
+	tickets map[wire.Key]heldTicket
 	// held counts the bytes in the buffers of all guests.
 	held int
 	// unsent is the part of those that waits to be sent. The rest has been received.
@@ -106,6 +137,7 @@ type Endpoint struct {
 	serial  uint64
 	touched []*timer
 	packet  []byte
+	nonce   [chacha20poly1305.NonceSize]byte
 }
 
 // timer is a caller or a guest, as its endpoint schedules it.
@@ -124,9 +156,11 @@ func (t *timer) Before(other *timer) bool {
 
 // New returns an endpoint with no sessions.
 func New(config Config) *Endpoint {
+	config.Shares = max(config.Shares, 1)
 	return &Endpoint{
-		config: config, self: identify(config.Suite, config.Key),
-		callers: map[Server]*caller{}, dialled: map[id]*caller{}, guests: map[id]*guest{}, greetings: map[id]*greeting{},
+		config: config, self: identify(config.Suite, config.Key), tickets: map[wire.Key]heldTicket{},
+		transfers: transfers{reader: transfer.NewReader(config.Room)},
+		callers:   map[Server]*caller{}, dialled: map[id]*caller{}, guests: map[id]*guest{}, greetings: map[id]*greeting{},
 	}
 }
 
@@ -153,13 +187,23 @@ func (e *Endpoint) plan(t *timer, due mono.Time) {
 // Receive handles a packet that the endpoint Owns, and may overwrite it.
 func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 	switch session := id(packet[1:]); packet[0] {
-	case kindHello:
+	case kindHello, kindResume:
 		if e.Handler != nil && e.expects(now, from) {
 			e.receiveHello(now, from, packet)
 		}
 	case kindToServer:
 		if g := e.guests[session]; g != nil && g.addr == from {
 			g.receive(now, packet)
+		}
+	case kindRequest:
+		if g := e.guests[session]; g != nil && g.addr == from {
+			g.receiveRequest(now, packet)
+		}
+	case kindCell:
+		if c := e.dialled[session]; c != nil {
+			c.receiveCell(now, packet)
+		} else {
+			e.discardPacket(packet)
 		}
 	default:
 		if c := e.dialled[session]; c != nil {
@@ -172,15 +216,26 @@ func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 
 // Deadline returns when Flush is next due, if no input comes first.
 func (e *Endpoint) Deadline() mono.Time {
-	if len(e.timers) == 0 {
-		return mono.Never
+	due := min(e.reader.Deadline(), e.server.Deadline())
+	if len(e.timers) > 0 {
+		due = min(due, e.timers[0].due)
 	}
-	return e.timers[0].due
+	return due
 }
 
 // Flush sends all that is due.
 func (e *Endpoint) Flush(now mono.Time) {
-	for e.Deadline() <= now {
+	if e.Tickets != nil { // so that an old key is forgotten though no hello comes
+		e.Tickets.rotate(now, e.config.Entropy)
+	}
+	for again := true; again; again = len(e.touched) > 0 { // a sink or a source may touch a session
+		e.stepSessions(now) // calls go before streams
+		e.flushTransfers(now)
+	}
+}
+
+func (e *Endpoint) stepSessions(now mono.Time) {
+	for len(e.timers) > 0 && e.timers[0].due <= now {
 		t := e.timers[0]
 		e.plan(t, mono.Never)
 		e.touch(t)

@@ -45,7 +45,7 @@ type stream struct {
 	receiver
 }
 
-func (e *Endpoint) newStream(now mono.Time, addr netip.AddrPort, header []byte, sealKey, openKey [32]byte, window float64) *stream {
+func (e *Endpoint) newStream(now mono.Time, addr netip.AddrPort, header []byte, sealKey, openKey [32]byte, window int) *stream {
 	return &stream{
 		endpoint: e, addr: addr, header: header, seal: e.config.Suite.Cipher(sealKey), open: e.config.Suite.Cipher(openKey), heardAt: now,
 		sender: sender{window: window}, receiver: receiver{ackAt: mono.Never},
@@ -83,7 +83,7 @@ func (s *stream) sendAck(more func([]byte) []byte) {
 	s.ackAt, s.unacked = mono.Never, 0
 	s.send(func(b []byte) []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
-		b = binary.AppendUvarint(append(b, byte(min(len(s.endpoint.guests)/pingRate, math.MaxUint8))), uint64(s.trip/time.Millisecond))
+		b = binary.AppendUvarint(append(b, byte(min(len(s.endpoint.guests)*s.endpoint.config.Shares/pingRate, math.MaxUint8))), uint64(s.trip/time.Millisecond))
 		if b = s.appendReceived(b); more != nil {
 			b = more(b)
 		}

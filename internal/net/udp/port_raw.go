@@ -68,9 +68,36 @@ func (c *call) run(trap, fd uintptr) syscall.Errno {
 	return c.errno
 }
 
-func (c *call) port() []byte { return (*[2]byte)(unsafe.Pointer(&c.addr.Port))[:] }
+func portBytes(addr *syscall.RawSockaddrInet6) []byte {
+	return (*[2]byte)(unsafe.Pointer(&addr.Port))[:]
+}
 
-func (c *call) addr4() *[4]byte { return &(*syscall.RawSockaddrInet4)(unsafe.Pointer(&c.addr)).Addr }
+func ip4Bytes(addr *syscall.RawSockaddrInet6) *[4]byte {
+	return &(*syscall.RawSockaddrInet4)(unsafe.Pointer(addr)).Addr
+}
+
+// addrOf reads the kernel's form of an address of either family.
+func addrOf(addr *syscall.RawSockaddrInet6) netip.AddrPort {
+	ip := netip.AddrFrom16(addr.Addr)
+	if addr.Family == syscall.AF_INET {
+		ip = netip.AddrFrom4(*ip4Bytes(addr))
+	} else if addr.Scope_id != 0 {
+		ip = ip.WithZone(strconv.FormatUint(uint64(addr.Scope_id), 10))
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(portBytes(addr)))
+}
+
+// sockaddrOf is the reverse of addrOf.
+func sockaddrOf(to netip.AddrPort) syscall.RawSockaddrInet6 {
+	ip := to.Addr()
+	addr := syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Addr: ip.As16(), Scope_id: zoneIndex(ip)}
+	if ip.Is4() { // Linux takes an IPv4 address on a dual-stack socket too
+		addr = syscall.RawSockaddrInet6{Family: syscall.AF_INET}
+		*ip4Bytes(&addr) = ip.As4()
+	}
+	binary.BigEndian.PutUint16(portBytes(&addr), to.Port())
+	return addr
+}
 
 func (p *port) read(into []byte) (size int, from netip.AddrPort, control []byte, err error) {
 	in := &p.in
@@ -81,27 +108,16 @@ func (p *port) read(into []byte) (size int, from netip.AddrPort, control []byte,
 	if in.errno != 0 {
 		return 0, from, nil, os.NewSyscallError("recvmsg", in.errno)
 	}
-	ip := netip.AddrFrom16(in.addr.Addr)
-	if in.addr.Family == syscall.AF_INET {
-		ip = netip.AddrFrom4(*in.addr4())
-	} else if in.addr.Scope_id != 0 {
-		ip = ip.WithZone(strconv.FormatUint(uint64(in.addr.Scope_id), 10))
-	}
-	return int(in.size), netip.AddrPortFrom(ip, binary.BigEndian.Uint16(in.port())), p.control[:in.header.Controllen], nil
+	return int(in.size), addrOf(&in.addr), p.control[:in.header.Controllen], nil
 }
 
 func (p *port) write(data []byte, to netip.AddrPort, control []byte) error {
-	ip, out := to.Addr(), &p.out
-	if !ip.IsValid() {
+	if !to.Addr().IsValid() {
 		return syscall.EDESTADDRREQ
 	}
+	out := &p.out
 	out.prepare(data, control)
-	out.addr = syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Addr: ip.As16(), Scope_id: zoneIndex(ip)}
-	if ip.Is4() { // Linux takes an IPv4 address on a dual-stack socket too
-		out.addr = syscall.RawSockaddrInet6{Family: syscall.AF_INET}
-		*out.addr4() = ip.As4()
-	}
-	binary.BigEndian.PutUint16(out.port(), to.Port())
+	out.addr = sockaddrOf(to)
 	if err := p.raw.Write(out.try); err != nil {
 		return err
 	}

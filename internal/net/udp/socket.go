@@ -39,6 +39,8 @@ type Socket struct {
 	nat64     nat64
 	// routes are the source addresses of the default routes on the present network.
 	routes []netip.Addr
+	// further holds the sockets that Split has added.
+	further []*net.UDPConn
 }
 
 // Listen binds addr.
@@ -60,12 +62,16 @@ func Wrap(conn *net.UDPConn) *Socket {
 }
 
 func (s *Socket) use(conn *net.UDPConn) {
+	s.tune(conn)
+	s.port.Store(newPort(conn))
+}
+
+func (s *Socket) tune(conn *net.UDPConn) {
 	_, _ = conn.SetReadBuffer(bufferSize), conn.SetWriteBuffer(bufferSize) // smaller ones cost only repairs
 	if s.local.(*net.UDPAddr).IP.IsUnspecified() {
 		reportDestinations(conn)
 	}
 	arrivals(conn)
-	s.port.Store(newPort(conn))
 }
 
 // LocalAddr returns the address that the socket is bound to.
@@ -76,6 +82,9 @@ func (s *Socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
+	for _, conn := range s.further {
+		_ = conn.Close() // it fails only if it is closed already
+	}
 	if err := s.port.Load().Close(); !errors.Is(err, net.ErrClosed) {
 		return err
 	}
@@ -108,8 +117,12 @@ func (s *Socket) Prefer(addr netip.Addr) {
 
 // Waited returns the age of the oldest packet that came within the last period, and is unread or was the last to be
 // read. It is zero if there is none, and on systems other than Linux.
-func (s *Socket) Waited(period time.Duration) (longest time.Duration) {
-	for _, at := range arrivals(s.port.Load().UDPConn) {
+func (s *Socket) Waited(period time.Duration) time.Duration {
+	return waitedOn(s.port.Load().UDPConn, period)
+}
+
+func waitedOn(conn *net.UDPConn, period time.Duration) (longest time.Duration) {
+	for _, at := range arrivals(conn) {
 		if age := time.Since(at); age < period {
 			longest = max(longest, age)
 		}
@@ -129,11 +142,16 @@ func (s *Socket) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 		}
 		return 0, netip.AddrPort{}, err
 	}
+	return size, s.arrived(from, control), nil
+}
+
+// arrived notes at which address a packet has come, and returns its sender as the protocol knows it. The caller holds mu.
+func (s *Socket) arrived(from netip.AddrPort, control []byte) netip.AddrPort {
 	from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
 	if len(control) > 0 {
 		s.sources.received(from, destination(control))
 	}
-	return size, s.nat64.inward(from), nil
+	return s.nat64.inward(from)
 }
 
 var errReplaced = errors.New("the system took the socket away")

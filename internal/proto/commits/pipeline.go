@@ -40,6 +40,8 @@ type Pipeline struct {
 	// hungAt is when the running commit counts as hung, and hung is set from then until it ends.
 	hungAt mono.Time
 	hung   error
+
+	serving
 }
 
 // New returns an idle pipeline. JournalLimit returns the most bytes that the journal may take.
@@ -54,14 +56,19 @@ func (p *Pipeline) Enqueue(plan func() *Task) { p.plans = append(p.plans, plan) 
 func (p *Pipeline) HasTasks() bool { return len(p.plans) > 0 }
 
 // HasWork reports whether a plan or a channel waits for a commit.
-func (p *Pipeline) HasWork() bool { return len(p.queued)+len(p.plans) > 0 }
+func (p *Pipeline) HasWork() bool { return len(p.queued)+len(p.housekeeping)+len(p.plans) > 0 }
 
 // Running reports whether a commit has begun, and is not finished.
 func (p *Pipeline) Running() bool { return p.running }
 
 // Begin returns the next commit, or nil if there is nothing to do. A task that is not nil goes ahead of the queue.
-// No commit may be running.
+// The pipeline must be Ready.
 func (p *Pipeline) Begin(now mono.Time, task *Task) *Commit {
+	p.deferHousekeeping()
+	housekeeping := p.takeHousekeeping(now)
+	if p.keptHouse = len(housekeeping) > 0; p.keptHouse {
+		return p.begin(now, housekeeping, task)
+	}
 	for task == nil && len(p.plans) > 0 {
 		plan := p.plans[0]
 		p.plans[0], p.plans = nil, p.plans[1:]
@@ -70,10 +77,16 @@ func (p *Pipeline) Begin(now mono.Time, task *Task) *Commit {
 	if task == nil && len(p.queued) == 0 {
 		return nil
 	}
+	queued := p.queued
+	p.queued = nil
+	return p.begin(now, queued, task)
+}
+
+func (p *Pipeline) begin(now mono.Time, writers []*Writer, task *Task) *Commit {
 	commit := &Commit{fs: p.fs, journal: p.journal, task: task}
 	var batches []*disk.Batch
 	var idle []*Writer
-	for _, w := range p.queued {
+	for _, w := range writers {
 		if w.queued = false; w.channel.StoreClosed() {
 			continue
 		}
@@ -86,9 +99,9 @@ func (p *Pipeline) Begin(now mono.Time, task *Task) *Commit {
 			batches = append(batches, part.batch)
 		}
 	}
-	p.queued, commit.chores = p.queued[:0], p.journal.Plan(batches, p.journalLimit)
+	commit.chores = p.journal.Plan(batches, p.journalLimit)
 	commit.addChores(now, idle)
-	p.running, p.hungAt = true, now.Add(hungAfter)
+	p.running, p.beganAt, p.hungAt = true, now, now.Add(hungAfter)
 	return commit
 }
 
@@ -109,8 +122,11 @@ func (p *Pipeline) Finish(commit *Commit) {
 // Hung returns an error while a commit does not end. That holds up every channel.
 func (p *Pipeline) Hung() error { return p.hung }
 
-// Deadline returns when Tick is next due.
+// Deadline returns when Tick is next due, or else Begin.
 func (p *Pipeline) Deadline() mono.Time {
+	if p.heldBack {
+		return p.beganAt.Add(commitSpacing)
+	}
 	if !p.running || p.hung != nil {
 		return mono.Never
 	}
@@ -119,7 +135,7 @@ func (p *Pipeline) Deadline() mono.Time {
 
 // Tick reports whether the running commit has just come to count as hung.
 func (p *Pipeline) Tick(now mono.Time) (hung bool) {
-	if hung = p.Deadline() <= now; hung {
+	if hung = p.running && p.Deadline() <= now; hung {
 		p.hung = errHung
 	}
 	return hung
@@ -137,7 +153,7 @@ func (p *Pipeline) SizeJournal(channels int) {
 // Close does the channels' last writes, and leaves a folder that needs no replay. One that takes no writes is none the
 // worse for keeping its journal. No commit may be running.
 func (p *Pipeline) Close(writes []disk.SyncFunc) error {
-	p.queued = nil
+	p.queued, p.housekeeping = nil, nil
 	err := disk.SideBySide(p.fs, writes)
 	if kept := p.journal.Empty(); !errors.Is(kept, disk.ErrFull) && !disk.RefusesWrites(kept) {
 		return errors.Join(err, kept)

@@ -71,7 +71,9 @@ type Writer struct {
 	wish folder.Wish
 	// amended is true if they have changed since the last commit began, and queued while the pipeline lists the writer.
 	amended, queued bool
-	chores          chores
+	// deferred is true while it is in the line for housekeeping.
+	deferred bool
+	chores   chores
 }
 
 // NewWriter returns the writer of a channel's store and settings.

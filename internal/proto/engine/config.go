@@ -70,6 +70,10 @@ type Config struct {
 	Offload func(offload.Job)
 	// Gateway, if set, takes a keeper's pushes.
 	Gateway push.Gateway
+	// AuditLooks, if set, is told of each look that a keeper's board has answered otherwise than the desk would. It is for tests, and doubles the cost of a look.
+	AuditLooks func(error)
+	// OnCall, if set, is told of each call that a keeper's own endpoint takes, and whether the board has answered it. The simulator charges for them.
+	OnCall func(byBoard bool)
 	// BundleMeter, if set, is told what becomes of the bundle bytes that arrive. Only the lab sets it.
 	BundleMeter BundleMeter
 	// Trace fills in the cargo of packets.

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed"
 	"kestrel.example/skein/internal/proto/guest"
 	"kestrel.example/skein/internal/proto/hosted"
 	"kestrel.example/skein/internal/proto/push"
@@ -22,17 +23,25 @@ type calling struct {
 	reception  *hosted.Reception
 	pushSender *push.Sender // nil unless it also has a gateway
 	allowance  visit.Allowance
+	intake     feed.Intake
+	board      visit.Board
 	lists      guest.Lists
 	farewells  guest.Farewells
+	// callsBack holds what the endpoint's last Flush has asked of the engine.
+	callsBack []func(mono.Time)
 }
 
 // sessions returns the endpoint, and makes it at first use.
 func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
-			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag,
+			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag, Room: n.intake.Room,
 			Send: func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
+			Back: func(call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
 		})
+		if n.config.Server {
+			n.endpoint.Tickets = new(session.TicketKeys)
+		}
 		if meter := n.config.BundleMeter; meter != nil {
 			n.endpoint.OnDiscard(meter.Discarded)
 		}
@@ -78,10 +87,17 @@ func (n *Node) sessionsDeadline() mono.Time {
 	return min(n.endpoint.Deadline(), n.farewells.Deadline())
 }
 
-func (n *Node) flushSessions() {
+// flushSessions reports whether the sessions have called back, which may have left more to settle.
+func (n *Node) flushSessions() (calledBack bool) {
 	if n.farewells.Tick(n.now, n.asleep); n.endpoint != nil {
 		n.endpoint.Flush(n.now)
 	}
+	calls := n.callsBack
+	n.callsBack = nil
+	for _, call := range calls {
+		call(n.now)
+	}
+	return len(calls) > 0
 }
 
 func (n *Node) keeperIsSilent(server session.Server) {

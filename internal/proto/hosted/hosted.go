@@ -14,6 +14,7 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/feed"
 	"kestrel.example/skein/internal/proto/owned"
 	"kestrel.example/skein/internal/proto/push"
 	"kestrel.example/skein/internal/proto/roll"
@@ -50,6 +51,8 @@ type Member interface {
 	// Crowd reports whether the members are too many to know each, and Busy whether their messages go through a crew.
 	Crowd() bool
 	Busy() bool
+	// Crowded reports whether deposits come so often that the channel is busy, however rare its bundles have become.
+	Crowded() bool
 	// Lags reports whether the keeper is short of CPU.
 	Lags() bool
 	// Conceded reports whether another fleet has won the channel, which phones hear of only on a link.
@@ -61,6 +64,8 @@ type Member interface {
 	// TakeDeposit and RefusesDeposit are those of a visit.Shelf.
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	RefusesDeposit() fleet.Refusal
+	// Intake returns the node's.
+	Intake() *feed.Intake
 	// Packing reports whether a deposited message waits for its bundle.
 	Packing(id wire.ID) bool
 	Summoner
@@ -72,6 +77,7 @@ type Config struct {
 	Secret  wire.Secret
 	Seats   Seats
 	Keeper  visit.Keeper
+	Board   *visit.Board
 	Calls   visit.Sessions
 	Wall    func() time.Time
 	FS      disk.FS
@@ -89,9 +95,11 @@ type Channel struct {
 	member Member
 	closed bool
 
-	desk   *visit.Desk // nil until a visitor has come
+	// Both are nil until a visitor has come.
+	desk   *visit.Desk
+	poster *visit.Poster
 	growth flow.Meter
-	copier *visit.Copier // or nil
+	copying
 	// recoverers holds the neighbours that last said that they are recovering.
 	recoverers []*mesh.Peer
 	summoning
@@ -114,6 +122,7 @@ func Open(config Config, member Member, sender *push.Sender) *Channel {
 func (c *Channel) Desk() *visit.Desk {
 	if c.desk == nil {
 		c.desk = visit.NewDesk(c.config.Keeper, shelf{c.member, c}, c.config.Secret)
+		c.poster = visit.NewPoster(c.config.Board, c.desk, shelf{c.member, c}, c.config.Secret)
 	}
 	return c.desk
 }
@@ -156,12 +165,9 @@ func (c *Channel) linked(p *mesh.Peer) bool { return slices.Contains(c.member.Pe
 
 // Deadline returns when one of the two ticks is next due.
 func (c *Channel) Deadline() mono.Time {
-	due := mono.Never
+	due := c.copyingDeadline()
 	if c.desk != nil {
-		due = c.desk.Deadline()
-	}
-	if c.copier != nil {
-		due = min(due, c.copier.Deadline())
+		due = min(due, c.desk.Deadline())
 	}
 	if c.pusher != nil {
 		due = min(due, c.pusher.Deadline())
@@ -171,9 +177,9 @@ func (c *Channel) Deadline() mono.Time {
 
 // TickDesk answers the visitors that wait, as far as it can, and goes on copying from the siblings.
 func (c *Channel) TickDesk(now mono.Time) {
-	c.tickCopier(now)
+	c.tickCopying(now)
 	if c.desk != nil && c.desk.Deadline() <= now {
-		c.desk.Tick(now)
+		c.desk.TickDue(now)
 	} else if c.desk != nil {
 		c.desk.TellWatchers(now)
 	}
@@ -197,11 +203,13 @@ func (c *Channel) Committed(now mono.Time) {
 	}
 }
 
-// Close ends the copying and the pushes.
+// Close ends the copying and the pushes, and takes the channel off the board.
 func (c *Channel) Close() {
-	if c.copier != nil {
-		c.copier.Stop()
+	if c.poster != nil {
+		c.poster.Close()
+		c.desk.Close()
 	}
+	c.stopCopying()
 	if c.closed = true; c.pusher != nil {
 		c.pusher.Close()
 	}

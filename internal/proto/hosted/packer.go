@@ -6,13 +6,15 @@ import (
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 )
 
+// In a busy channel the first live seat packs all deposits, so that the log is one chain and each message is in it once. The
+// other seats read that chain, and hold their copies of the deposits until it brings them. Lateness is no reason for them to
+// pack: they do so only on evidence that the first seat is gone, or does not have a message. If two do pack one, IDs remove the duplicate.
+
 const (
-	// The first seat gathers deposits for half a round trip, within these bounds. Each later seat leaves them to the one
-	// before for twice that.
+	// The packer gathers deposits for half a round trip, within these bounds.
 	leastPackWait, longestPackWait = 100 * time.Millisecond, 400 * time.Millisecond
 	// Up to maxUnpacked wait, and visitors bring the rest again.
 	maxUnpacked = 4096
@@ -20,13 +22,17 @@ const (
 	depsWait = 2 * time.Second
 	// manyDeposits a second make a channel busy, though its stream has stalled. So does a round trip of jammedTrip in a large one.
 	manyDeposits, jammedTrip = 25, time.Second
+	// A stall makes deposits rare too, so that is remembered for crowdMemory.
+	crowdMemory = 5 * time.Second
 	// With nobody to spread to, packing only makes the authors wait, as long as the log has no more than fewHeads.
 	fewHeads = 24
-	// A backlog outlasts every seat's turn, so all three would pack it, and every member fetch it three times. While more than
-	// backlog wait, each seat therefore has a share of the authors. The next steps in if none of those is packed for sharePatience.
-	backlog, sharePatience = wire.MaxMessages, 3 * time.Second
-	// After longestShared a message no longer waits for others, who may never get it.
-	longestShared = time.Minute
+	// A seat takes over from a silent one once no other has packed for takeOverWait.
+	takeOverWait = 500 * time.Millisecond
+	// A keeper that is late adds lagSlack times its lag to each of these waits.
+	lagSlack = 8
+	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
+	// second seat after it waits for twice as long.
+	passedBy, idleFor = time.Second, 2 * time.Second
 )
 
 // Publisher is what a Packer needs of its channel.
@@ -46,10 +52,10 @@ type Packer struct {
 	ids      map[wire.ID]bool
 	packAt   mono.Time
 	deposits flow.Meter
-	// leftAt is since when each seat's share of a backlog has waited for others in vain.
-	leftAt [fleet.Seats]mono.Time
-	// packedAt is when anybody last packed one of them.
-	packedAt mono.Time
+	// crowdedUntil is until when their rate counts as high.
+	crowdedUntil mono.Time
+	// Another node last packed one of them at othersAt. The latest that any other has packed came at othersUpTo.
+	othersAt, othersUpTo mono.Time
 }
 
 type deposit struct {
@@ -57,15 +63,16 @@ type deposit struct {
 	at mono.Time
 }
 
-// share returns the seat that packs it in a backlog.
-func (d deposit) share() int { return int(d.Publisher[0]) % fleet.Seats }
-
 // Turn is what decides when a keeper packs.
 type Turn struct {
 	Seat int
+	// First is true if no earlier seat is heard from, and Behind while the keeper reads what a sibling has logged.
+	First, Behind bool
 	// Trip is the channel's round trip. Syncing is true while the keeper's last bundle is on its way to the disk.
 	Trip    time.Duration
 	Syncing bool
+	// Lag is by how much the keeper is late. Its siblings probably are too.
+	Lag time.Duration
 }
 
 // Load is what decides whether deposits are packed at all.
@@ -79,17 +86,22 @@ type Load struct {
 // Wanted counts a deposit, and reports whether it should be packed.
 func (p *Packer) Wanted(now mono.Time, l Load) bool {
 	p.deposits.Add(now, time.Second, 1)
-	busy := l.Busy || p.deposits.Rate(now, time.Second) >= manyDeposits || l.Large && l.Trip > jammedTrip
+	if p.deposits.Rate(now, time.Second) >= manyDeposits {
+		p.crowdedUntil = now.Add(crowdMemory)
+	}
+	busy := l.Busy || p.Crowded(now) || l.Large && l.Trip > jammedTrip
 	return busy && (l.Large || l.Linked || l.Heads > fewHeads)
+}
+
+// Crowded reports whether deposits come so often that the channel is busy.
+func (p *Packer) Crowded(now mono.Time) bool {
+	return now < p.crowdedUntil
 }
 
 // Add takes a visitor's messages.
 func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
 		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
-	}
-	if len(p.unpacked) <= backlog {
-		p.leftAt = [...]mono.Time{now, now, now}
 	}
 	for _, b := range messages {
 		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
@@ -109,6 +121,9 @@ func (p *Packer) Deadline() mono.Time {
 	return p.packAt
 }
 
+// Waits reports whether any deposit does.
+func (p *Packer) Waits() bool { return len(p.unpacked) > 0 }
+
 // Tick publishes as many as one bundle holds, once the oldest is due.
 func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
 	wait := min(max(leastPackWait, turn.Trip/2), longestPackWait)
@@ -118,43 +133,43 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
 	p.drop(func(d deposit) bool {
 		logged := channel.Logged(d.ID)
 		if logged {
-			p.leftAt[d.share()], p.packedAt = now, now
+			p.othersAt, p.othersUpTo = now, max(p.othersUpTo, d.at)
 		}
 		return logged
 	})
-	delay := 2 * wait * time.Duration(turn.Seat)
-	waiting, patience := len(p.unpacked), sharePatience+turn.Trip
-	shared := func(d deposit) bool { return waiting > backlog && now.Sub(d.at) < longestShared }
-	leaves := func(d deposit) bool {
-		before := (turn.Seat + fleet.Seats - d.share()) % fleet.Seats
-		return shared(d) && now.Sub(p.leftAt[d.share()]) < time.Duration(before)*patience
-	}
 	var messages []*wire.Bundle
 	taken, bytes, cites := map[wire.ID]bool{}, 0, 0
 	unmet := func(id wire.ID) bool { return !taken[id] && !channel.Logged(id) }
 	for _, d := range p.unpacked {
-		age := now.Sub(d.at) - delay
-		if age < 0 || len(messages) == 0 && age < wait || bytes+len(d.Raw) > wire.MaxText/2 || cites+1+len(d.Cites) > wire.MaxMessages {
+		full := bytes+len(d.Raw) > wire.MaxText/2 || cites+1+len(d.Cites) > wire.MaxMessages
+		if full || !p.isOwn(now, turn, d) || len(messages) == 0 && now.Sub(d.at) < wait {
 			break
 		}
-		if !leaves(d) && !slices.ContainsFunc(d.Cites, unmet) {
+		if !slices.ContainsFunc(d.Cites, unmet) {
 			messages, taken[d.ID], bytes, cites = append(messages, d.Bundle), true, bytes+len(d.Raw), cites+1+len(d.Cites)
 		}
 	}
-	if len(messages) > 0 {
-		if p.packedAt = now; !channel.Pack(messages) {
-			p.unpacked, p.ids = nil, nil
-		}
+	if len(messages) > 0 && !channel.Pack(messages) {
+		p.unpacked, p.ids = nil, nil
 	}
 	p.drop(func(d deposit) bool {
-		// What is parked stays alone for good. While a backlog moves, the deps are probably in it.
-		stalled := len(messages) == 0 && (!shared(d) || now.Sub(p.packedAt) > patience)
-		overdue := stalled && !leaves(d) && now.Sub(d.at) > delay+depsWait
+		// What is parked stays alone for good. So that is only for deps that neither the backlog nor a sibling is about to bring.
+		overdue := len(messages) == 0 && !turn.Behind && now.Sub(d.at) > depsWait && p.isOwn(now, turn, d)
 		if overdue {
 			channel.Park(d.Bundle)
 		}
 		return overdue || taken[d.ID]
 	})
+}
+
+// isOwn reports whether this keeper is the one to pack a deposit.
+func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
+	slack := lagSlack * turn.Lag
+	if turn.First && (turn.Seat == 0 || now.Sub(p.othersAt) >= takeOverWait+slack && now.Sub(d.at) >= slack) {
+		return true
+	}
+	place := time.Duration(max(1, turn.Seat))
+	return !turn.Behind && (p.othersUpTo.Sub(d.at) > place*(passedBy+slack) || now.Sub(max(p.othersAt, d.at)) > place*(idleFor+slack))
 }
 
 func (p *Packer) drop(goes func(deposit) bool) {

@@ -29,7 +29,7 @@ func (k *keeper) Pack(messages []*wire.Bundle) bool {
 
 func (k *keeper) runUntil(end time.Duration, seat int) {
 	for k.Deadline() <= mono.Time(end) {
-		k.Tick(k.Deadline(), hosted.Turn{Seat: seat}, k)
+		k.Tick(k.Deadline(), hosted.Turn{Seat: seat, First: seat == 0}, k)
 	}
 }
 
@@ -41,7 +41,7 @@ func TestLaterSeatPacksOnlyWhatTheFirstHasNot(t *testing.T) {
 		t.Fatal("it packs in the first seat's turn")
 	}
 	k.Take(packed)
-	if k.runUntil(time.Second, 1); !slices.Equal(k.packed, []*wire.Bundle{missed}) || k.Deadline() != mono.Never {
+	if k.runUntil(2500*time.Millisecond, 1); !slices.Equal(k.packed, []*wire.Bundle{missed}) || k.Deadline() != mono.Never {
 		t.Fatalf("it packs %d messages", len(k.packed))
 	}
 }
@@ -101,7 +101,7 @@ func backlogOf(replies bool) (backlog []*wire.Bundle) {
 	return backlog
 }
 
-func TestKeepersShareABacklogAmongThoseThatAreAlive(t *testing.T) {
+func TestTheFirstLiveSeatPacksABacklogOnce(t *testing.T) {
 	for i, alive := range [][]int{{0, 1, 2}, {0, 1, 2}, {1, 2}, {0, 2}, {0, 1}, {2}} {
 		backlog, log := backlogOf(i == 0), &fleetLog{packed: map[wire.ID][]packing{}}
 		var packers [3]hosted.Packer
@@ -110,30 +110,30 @@ func TestKeepersShareABacklogAmongThoseThatAreAlive(t *testing.T) {
 		}
 		for ; log.now < mono.Time(10*time.Second); log.now = log.now.Add(100 * time.Millisecond) { // a commit takes so long
 			for _, log.seat = range alive {
-				packers[log.seat].Tick(log.now, hosted.Turn{Seat: log.seat}, log)
+				packers[log.seat].Tick(log.now, hosted.Turn{Seat: log.seat, First: log.seat == alive[0]}, log)
 			}
 		}
 		copies := 0
 		for _, packings := range log.packed {
 			copies += len(packings)
 		}
-		if len(log.packed) != len(backlog) || copies > len(backlog)*5/4 || log.parked > 0 {
+		if len(log.packed) != len(backlog) || copies > len(backlog) || log.parked > 0 {
 			t.Errorf("seats %v pack %d of %d messages in %d copies, and park %d", alive, len(log.packed), len(backlog), copies, log.parked)
 		}
 	}
 }
 
 func TestABacklogThatOnlyOneKeeperHasIsPackedThoughItsSiblingsStayAtWork(t *testing.T) {
-	backlog, log := backlogOf(false), &fleetLog{packed: map[wire.ID][]packing{}}
+	backlog, log := backlogOf(false), &fleetLog{packed: map[wire.ID][]packing{}, seat: 1}
 	own, others := backlog[:1000], backlog[1000:]
 	var packer hosted.Packer
 	packer.Add(0, own)
 	for _, b := range others {
-		log.packed[b.ID] = []packing{{}}
+		log.packed[b.ID] = []packing{{seat: 1}}
 	}
 	for ; log.now < mono.Time(80*time.Second); log.now = log.now.Add(time.Second) {
 		packer.Add(log.now, others)
-		packer.Tick(log.now, hosted.Turn{}, log)
+		packer.Tick(log.now, hosted.Turn{Seat: 1}, log)
 	}
 	if len(log.packed) != len(backlog) {
 		t.Errorf("%d are left", len(backlog)-len(log.packed))

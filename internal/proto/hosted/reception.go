@@ -23,11 +23,13 @@ type Reception struct {
 	Self     wire.Key
 	Endpoint *session.Endpoint
 	Uplink   *visit.Allowance
+	// UnsentElsewhere is the bytes that wait in the sessions of the keeper's other endpoints.
+	UnsentElsewhere int
 	// Find returns a channel for which the keeper has a seat, or a refusal.
 	Find func(wire.ChannelID) (*Channel, fleet.Refusal)
 }
 
-// Handle is the endpoint's handler.
+// Handle takes a request that the board has not answered.
 func (r *Reception) Handle(now mono.Time, request session.Request) {
 	if len(request.Body) == 0 || request.Body[0] < visit.FirstOtherKind {
 		visit.Serve(now, r, request)
@@ -41,7 +43,7 @@ func (r *Reception) Key() wire.Key { return r.Self }
 
 // Allowance is that of a visit.Keeper.
 func (r *Reception) Allowance() *visit.Allowance {
-	r.Uplink.Unsent = r.Endpoint.Held()
+	r.Uplink.Unsent = r.Endpoint.Held() + r.UnsentElsewhere
 	return r.Uplink
 }
 

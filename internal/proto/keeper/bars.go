@@ -9,9 +9,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// reviewEvery is how often the channels are brought in line with what the siblings have lately told. Visits and pushes do not wait for that.
-const reviewEvery = 250 * time.Millisecond
-
 // bars is what a channel was last told.
 type bars struct {
 	// phones is true while an owned channel may lack a ban. Links is then true too, unless it needs one to a sibling, since a
@@ -38,17 +35,7 @@ func (k *Keeper) Stored(id wire.ChannelID) {
 // Thawed implements engine.Keeper.
 func (k *Keeper) Thawed(now mono.Time, unseen time.Duration) {
 	k.seats.Slept(now, unseen)
-	k.reviewAll(now)
-}
-
-func (k *Keeper) reviewAll(now mono.Time) {
-	k.reviewAt = now.Add(reviewEvery)
-	for _, channel := range k.node.Channels() {
-		if c := k.channels[channel.ID()]; c != nil && c.Channel == channel {
-			k.review(now, c)
-		}
-	}
-	k.handOnAll(now)
+	k.reviewChanged(now)
 }
 
 // halfAttached reports whether this may be the only keeper that an attach has reached. A link would tell the members of the fleet,
@@ -82,5 +69,8 @@ func (k *Keeper) review(now mono.Time, c *kept) {
 	}
 	if c.unsaved {
 		k.savePasses(c)
+	}
+	if k.isTroubled(now, c) {
+		k.planReview(c)
 	}
 }

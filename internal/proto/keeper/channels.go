@@ -21,6 +21,8 @@ type kept struct {
 	annex annex.Annex
 	owned bool
 	bars  bars
+	// listed is true while it is among those to review.
+	listed bool
 	// handover is in use while the keeper is off the list.
 	handover handover
 	// entries is the length of its log when last seen, and edition that of its introducers.

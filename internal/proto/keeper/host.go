@@ -3,6 +3,7 @@ package keeper
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -131,6 +132,24 @@ func (h *host) Release(id wire.ChannelID) {
 	h.released, h.seekAt = append(h.released, id), max(h.seekAt, h.node.Now())
 }
 
+// countFull counts the channels that take no more. It measures only those whose last measure is at a limit, since a new
+// message is never charged more than that.
+func (k *Keeper) countFull() (full int) {
+	var atLimit []*kept
+	for _, c := range k.channels {
+		if c.Channel != nil && k.quotas.refuses(k.List().Policy, c.tenant) != 0 {
+			atLimit = append(atLimit, c)
+		}
+	}
+	slices.SortFunc(atLimit, func(a, b *kept) int { return strings.Compare(a.ID().String(), b.ID().String()) }) // one may move to another pass
+	for _, c := range atLimit {
+		if k.RefusesDeposit(c.Channel) != 0 {
+			full++
+		}
+	}
+	return full
+}
+
 func (h *host) Usage() seat.Usage {
 	k := (*Keeper)(h)
 	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes + k.quotas.past, Accounts: k.quotas.byAccount()}
@@ -140,16 +159,17 @@ func (h *host) Usage() seat.Usage {
 	for _, a := range k.node.SetAside() {
 		unreadable(a.Channel, a.Err)
 	}
-	for _, c := range k.node.Channels() {
+	for _, c := range k.toReview {
+		if !k.isOpen(c) {
+			continue
+		}
 		if err := c.Hosted().Fault(); err != nil {
 			unreadable(c.ID(), err)
 		} else if c.Mending() {
 			usage.Broken++
 		}
-		if k.RefusesDeposit(c) != 0 {
-			usage.Full++
-		}
 	}
+	usage.Full = k.countFull()
 	if _, _, fault := k.node.Disk(); fault != nil {
 		usage.DiskError = fault.Error()
 	}
@@ -157,5 +177,8 @@ func (h *host) Usage() seat.Usage {
 	usage.Pushed, usage.PushesPutOff = pushes[push.Sent], pushes[push.Later]+pushes[push.Unanswered]+pushes[push.Refused]
 	usage.PushesRefused, usage.PushesGone, usage.PushError = pushes[push.Refused], pushes[push.Gone], k.node.Pushes().Cause
 	usage.Stored, usage.Load = k.stored, k.node.Load()
+	if k.config.FrontsLoad != nil {
+		usage.Load = usage.Plus(k.config.FrontsLoad())
+	}
 	return usage
 }

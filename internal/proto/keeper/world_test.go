@@ -104,6 +104,7 @@ func (n *node) start() {
 	keeps := slices.Contains(w.keepers, n)
 	n.Node = must(engine.Open(w.now, engine.Config{
 		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: n.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
+		AuditLooks: func(err error) { w.t.Error(err) },
 	}))
 	if keeps {
 		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list, Bytes: n.bytes}))
@@ -124,6 +125,24 @@ func (n *node) Packet(to netip.AddrPort, data []byte, _ []engine.Cargo) {
 func (n *node) Event(e engine.Event) {
 	if n.onEvent != nil {
 		n.onEvent(e)
+	}
+}
+
+// auditBoards fails the test if a keeper's board would give a node an answer that the channel's desk would not. The nodes take turns.
+// It does so only every few steps, but each look that the board answers is audited too.
+func (w *world) auditBoards() {
+	const auditEvery = 7 * mono.Time(step)
+	if w.now%auditEvery != 0 {
+		return
+	}
+	visitor := wire.KeyOf(w.nodes[int(w.now/auditEvery)%len(w.nodes)].key)
+	for _, k := range w.keepers {
+		if k.Node == nil {
+			continue
+		}
+		if err := k.AuditBoard(visitor); err != nil {
+			w.t.Fatalf("at %v, keeper %v: %v", w.now, k.addr, err)
+		}
 	}
 }
 
@@ -150,6 +169,7 @@ func (w *world) run(d time.Duration) {
 				n.FinishCommit(w.now, commit)
 			}
 		}
+		w.auditBoards()
 	}
 }
 

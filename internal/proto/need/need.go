@@ -87,13 +87,3 @@ func (l *List) About(kind Kind, subject uint64) {
 	l.Add(kind, subject != 0)
 	l.subjects[kind] += subject
 }
-
-// Presses reports whether the member needs links even while it is short of CPU.
-func Presses(l List) bool {
-	for kind, open := range l.open {
-		if open && rules[kind].presses {
-			return true
-		}
-	}
-	return false
-}

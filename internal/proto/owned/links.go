@@ -24,10 +24,9 @@ type Links interface {
 	ReceiveFleet(from elect.Route, body []byte)
 }
 
-// MayServe reports whether a key may be sent the channel's messages. A keeper whose fleet is banned serves nobody, so that
-// its visitors turn to the other members.
+// MayServe reports whether a key may be sent the channel's messages.
 func (g *Guard) MayServe(key wire.Key) bool {
-	return g == nil || g.book.Admits(g.Principal(key)) && (g.config.Settings.Ticket == nil || !g.book.Bars(g.Principal(g.self())))
+	return g == nil || g.book.Admits(g.Principal(key)) && !g.BarsFleet()
 }
 
 // WithholdsReceipts reports whether a neighbour may have yet to hear of a record that makes its messages void. It asks again.

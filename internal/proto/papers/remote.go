@@ -165,6 +165,26 @@ func (e *Exchange) TakeAnswer(now mono.Time, answer []byte) (brought, whole bool
 	return len(taken) > 0 || newlyPending, whole && !lacks && !newlyPending, digest
 }
 
+// LongLacking returns the long records that an answer has only named, and that the member still lacks.
+func (e *Exchange) LongLacking(answer []byte) []record.ID {
+	_, _, _, rest := readAnswer(answer)
+	return e.lacking(rest)
+}
+
+// TakeLong takes one of those, and reports whether it was news.
+func (e *Exchange) TakeLong(now mono.Time, raw []byte) bool {
+	brought, _, _ := e.TakeAnswer(now, appendEntry(e.encode(false, nil), raw))
+	return brought
+}
+
+// Raw returns a record's bytes, which never change, or nil if the member lacks it.
+func (e *Exchange) Raw(id record.ID) []byte {
+	if r := e.State.Record(id); r != nil {
+		return r.Raw
+	}
+	return nil
+}
+
 // Sequel returns what to append to the next question after an answer has been taken, or nil if that could bring nothing further.
 func (e *Exchange) Sequel(answer []byte) []byte {
 	whole, _, _, rest := readAnswer(answer)

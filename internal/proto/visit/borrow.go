@@ -10,12 +10,10 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed"
 )
 
 // This file has a visitor's loan calls. It tells all three keepers its wish, but moves bundles with one at a time, in pages that suit its line.
-
-// landmarksAt is how many of its bundles of one height a visitor names to show what it has.
-const landmarksAt = 2
 
 // Loans and testimonies mostly serve others. So a look waits only dealWait for them, and a Sync that has time left up to longestDeal.
 const dealWait, longestDeal = time.Second, 4 * time.Second
@@ -31,7 +29,7 @@ type dealing struct {
 	said    loanSlip
 	heard   loanAnswer
 	settled []wire.ID
-	// early is true if it has wished during a pass. It does so again afterwards, or a lender would send what that has brought.
+	// early is true if it has wished during a read. It does so again afterwards, or a lender would send what that has brought.
 	early bool
 	// from is where its tray goes on.
 	from wire.ID
@@ -92,7 +90,7 @@ func (v *Visitor) tickLoans(now mono.Time) {
 	if l := v.lending; l != nil && v.failing(l.seat) {
 		v.lending = nil
 	} else if l != nil && !l.walked {
-		v.walk(l)
+		l.walked = l.walk.Step()
 		v.tickBy(now.Add(time.Millisecond))
 	}
 	named := v.lacks()
@@ -155,7 +153,7 @@ func (v *Visitor) dealWith(now mono.Time, seat int, named []wire.ID) {
 		s.bytes, s.begun = max(v.borrows, longBundle), bookmark{d.from, len(had)}
 	case turn && l != nil && l.seat == seat && l.walked:
 		s.to, s.load = l.by, v.nextLoad(l, max(v.lends, longBundle), d.heard.begun)
-		if s.seeks = len(l.plan) == 0; s.seeks {
+		if s.seeks = len(l.walk.Found) == 0; s.seeks {
 			v.endLending()
 		}
 	case turn && l == nil && len(d.holds) > 0 && !d.sought:
@@ -168,7 +166,7 @@ func (v *Visitor) dealWith(now mono.Time, seat int, named []wire.ID) {
 		return
 	}
 	if len(named) > 0 {
-		s.has, s.floor = highest(v.member.Heads(), v.landmarks(named[0].Height), those(v.tips, v.member.OnDisk)), v.member.FetchFrom()
+		s.has, s.floor = highest(v.member.Heads(), feed.Landmarks(v.member, named[0].Height), those(v.tips, v.member.OnDisk)), v.member.FetchFrom()
 	}
 	if s.seeks = s.seeks && len(v.served) < maxWishes; s.seeks {
 		s.served = v.served
@@ -272,14 +270,4 @@ func (v *Visitor) takeBorrowed(seat int, a loanAnswer) {
 func (v *Visitor) noteTip(id wire.ID, follows func(wire.ID) bool) {
 	stored := v.member.OnDisk(id)
 	v.tips = highest(slices.DeleteFunc(v.tips, func(tip wire.ID) bool { return follows(tip) && (stored || !v.member.OnDisk(tip)) }), []wire.ID{id})
-}
-
-// landmarks returns bundles at doubling distances under the top of the log, and under a height. A lender may know those where it does not know the heads.
-func (v *Visitor) landmarks(height uint64) (ids []wire.ID) {
-	for _, top := range slices.Compact([]uint64{v.member.Top(), min(v.member.Top(), height+1)}) {
-		for back := uint64(2); back < top; back *= 2 {
-			ids = append(ids, v.member.List(wire.ID{Height: top - back}, top, make([]wire.ID, 0, landmarksAt))...)
-		}
-	}
-	return ids
 }

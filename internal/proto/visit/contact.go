@@ -12,14 +12,16 @@ import (
 
 // contact is what one keeper has last said of its log.
 type contact struct {
-	// heads holds those that it named, in ascending order, up to the highest that the member is not known to have.
-	heads []wire.ID
+	// named holds its heads, in ascending order, and heads those up to the highest that the member is not known to have.
+	named, heads []wire.ID
 	// during is the latest look that had begun when it named them, or 0 if it has named none.
 	during Round
 }
 
 // noteContact takes the heads that a keeper has named.
-func (v *Visitor) noteContact(seat int, heads []wire.ID) { v.contacts[seat] = contact{heads, v.begun} }
+func (v *Visitor) noteContact(seat int, heads []wire.ID) {
+	v.contacts[seat] = contact{heads, heads, v.begun}
+}
 
 // answers reports whether a keeper has named its heads since the member last lost touch, and has not fallen silent since.
 // A member that has left its keepers for the mesh makes no calls, and so would not notice a silence.

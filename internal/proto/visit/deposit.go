@@ -19,6 +19,10 @@ const (
 	shortDeposit = 3000
 	// otherWay is how long a keeper waits for a message that should reach it another way.
 	otherWay = 500 * time.Millisecond
+	// A keeper is first sent firstAncestors of what it lacks, and each next time ancestorGrowth times as many.
+	firstAncestors, ancestorGrowth = 3, 8
+	// maxListed is how many of the bundles above a keeper's log one deposit holds.
+	maxListed = 1024
 )
 
 // Depositor is a member as its deposits see it.
@@ -55,6 +59,8 @@ type share struct {
 	receipt
 	// long is true while more than shortDeposit is on its way there.
 	long bool
+	// interrupted is true if the keeper has stopped answering during that. A new session is then no sign that the upload gets anywhere.
+	interrupted bool
 	// ancestors is how many of those of what it lacks it is sent next.
 	ancestors int
 	parts     handing
@@ -114,7 +120,10 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 // pursue asks the keepers whose turn has come.
 func (v *Visitor) pursue(now mono.Time, d *deposit) {
 	for i := range d.voters {
-		if seat := (i + int(v.Self[0])) % fleet.Seats; d.voters[seat].ready(now, &v.guest) {
+		seat := (i + int(v.Self[0])) % fleet.Seats
+		share := &d.shares[seat]
+		share.interrupted = share.long && (share.interrupted || v.failing(seat))
+		if d.voters[seat].ready(now, &v.guest) {
 			v.askReceipt(now, d, seat)
 		}
 	}
@@ -127,7 +136,7 @@ func (v *Visitor) pursue(now mono.Time, d *deposit) {
 // uploading reports whether a long deposit is on its way to a keeper that answers.
 func (v *Visitor) uploading(d *deposit) bool {
 	for seat, s := range d.shares {
-		if s.long && !v.failing(seat) {
+		if s.long && !s.interrupted && !v.failing(seat) {
 			return true
 		}
 	}
@@ -209,7 +218,7 @@ func (v *Visitor) supply(d *deposit, share *share) (p page) {
 	}
 	// All that is higher than its log is new to it.
 	if first := slices.IndexFunc(share.lacks, func(id wire.ID) bool { return v.member.Bundle(id) != nil }); first >= 0 && share.top+1 < share.lacks[first].Height {
-		for _, id := range v.member.List(wire.ID{Height: share.top + 1}, share.lacks[first].Height, make([]wire.ID, 0, maxHaves)) {
+		for _, id := range v.member.List(wire.ID{Height: share.top + 1}, share.lacks[first].Height, make([]wire.ID, 0, maxListed)) {
 			if p.add(v.member.Bundle(id)); p.full() {
 				return p
 			}
@@ -228,7 +237,7 @@ func (v *Visitor) supply(d *deposit, share *share) (p page) {
 		}
 	}
 	if len(share.lacks) > 0 {
-		share.ancestors = min(max(firstDepth, share.ancestors*deepening), pageBytes)
+		share.ancestors = min(max(firstAncestors, share.ancestors*ancestorGrowth), pageBytes)
 	}
 	slices.SortFunc(p.bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
 	return p

@@ -47,6 +47,14 @@ func among(sorted []wire.ID, id wire.ID) bool {
 	return found
 }
 
+// topOf returns the height of the last of some ascending IDs, or 0.
+func topOf(ids []wire.ID) uint64 {
+	if len(ids) == 0 {
+		return 0
+	}
+	return ids[len(ids)-1].Height
+}
+
 // beginGiving leaves out what is a head no more: a keeper has what follows it, or a later look finds that.
 func (v *Visitor) beginGiving(now mono.Time, d debtor, view fleet.View) {
 	if view != v.depositedIn {

@@ -1,27 +1,31 @@
 package visit
 
 import (
+	"cmp"
+	"net/netip"
 	"time"
 
-	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed"
 )
 
 // A member that has just got much history offers it to others, by a call that one keeper answers once a visitor needs
-// help. It offers again whenever its uplink has room, so the load follows the capacity with no accounts at the keeper.
+// help. It offers again whenever it serves nobody, so the load follows the capacity with no accounts at the keeper.
 
 const (
 	// worthOffering is by how many bytes the log must grow before the member offers, and again after each offer in vain.
 	worthOffering = 512 << 10
 	// offerGap is the least time between two offers. The last visitor's load shows by then.
 	offerGap = 750 * time.Millisecond
-	// maxUnreached is after how many introductions in a row with no fetch a member concludes that nobody can reach it.
+	// maxUnreached is after how many introductions in a row with no read a member concludes that nobody can reach it.
 	maxUnreached = 3
-	// helperPage is about how many bytes a helper sends in one answer. It is busy while it has helperBacklog of work.
-	helperPage, helperBacklog = 32 << 10, 200 * time.Millisecond
+	// maxHelped is how many reads of one channel a helper serves at once.
+	maxHelped = 2
+	// maxHelpers is how many a keeper introduces at once, and referGap the least time between two requests for that.
+	maxHelpers, referGap = 6, 300 * time.Millisecond
 )
 
 // Spare is what a member can do for other visitors.
@@ -42,7 +46,6 @@ type helping struct {
 	// needed is true if the member has itself found a keeper busy since then.
 	needed    bool
 	unreached int
-	given     flow.Meter
 }
 
 func (v *Visitor) stopHelping() {
@@ -51,6 +54,10 @@ func (v *Visitor) stopHelping() {
 }
 
 func (v *Visitor) tickHelp(now mono.Time) {
+	if v.server != nil {
+		v.server.Tick(now)
+		v.tickBy(v.server.Deadline())
+	}
 	if v.offer != nil && v.failing(v.offerSeat) {
 		v.Sessions.Cancel(v.offer)
 		v.offer, v.offerSeat = nil, (v.offerSeat+1)%fleet.Seats
@@ -71,7 +78,7 @@ func (v *Visitor) tickHelp(now mono.Time) {
 	case spare.Rate == 0:
 	case v.unreached == maxUnreached:
 		v.stopHelping()
-	case v.given.Rate(now, offerGap) > spare.Rate/3:
+	case v.server != nil && v.server.Streams() > 0:
 		v.tickBy(v.offerAt)
 	default:
 		v.offer = v.ask(now, v.offerSeat, kindOffer, []byte{flag(spare.Public)*byte(public) | flag(spare.Relays)*byte(relays)}, v.meet)
@@ -92,19 +99,87 @@ func (v *Visitor) meet(now mono.Time, _ standing, rest *wire.Reader) {
 func Help(now mono.Time, find func(wire.ChannelID) *Visitor, request session.Request) {
 	r := wire.NewReader(request.Body)
 	k, channel, shown := readHeading(&r)
-	v, f := find(channel), readFetch(&r)
-	if request.Early || k != kindFetch || r.Err() != nil || v == nil || !v.awake || !shown.equal(prove(v.Secret, request.From(), v.Self)) ||
-		!v.member.Serves(request.From()) || f.from.Height < v.member.FetchFrom() || v.member.Spare().Rate == 0 {
+	v, q := find(channel), feed.ReadRequest(&r)
+	if request.Early || k != kindRead || r.Err() != nil || v == nil || !shown.equal(prove(v.Secret, request.From(), v.Self)) ||
+		!v.helps(request.From()) || max(q.Top+1, q.Floor) < v.member.FetchFrom() {
 		request.Answer(standing{refusal: fleet.Barred}.append(nil))
 		return
 	}
-	v.unreached = 0
-	answer := standing{}.append(nil)
-	if float64(v.Sessions.Held()) > v.member.Spare().Rate*helperBacklog.Seconds() {
-		request.Answer(appendBusy(answer, request.Addr()))
+	if v.unreached = 0; v.server == nil {
+		v.server = feed.NewServer(v.member, helper{v}, false)
+	}
+	if v.server.Streams() >= maxHelped {
+		request.Answer(helper{v}.Busy(request))
 		return
 	}
-	answer = f.serve(answer, v.member, helperPage, v.member.Top())
-	v.given.Add(now, offerGap, float64(len(answer)))
-	request.Answer(answer)
+	v.server.Serve(now, request, &q)
+}
+
+func (v *Visitor) helps(key wire.Key) bool {
+	return v.awake && v.member.Serves(key) && v.member.Spare().Rate > 0
+}
+
+// helper is a member as its feed.Server sees it.
+type helper struct{ v *Visitor }
+
+func (h helper) Refusal(reader wire.Key) []byte {
+	if h.v.helps(reader) {
+		return nil
+	}
+	return standing{refusal: fleet.Barred}.append(nil)
+}
+
+func (h helper) Busy(request session.Request) []byte {
+	return appendBusy(standing{}.append(nil), request.Addr())
+}
+
+func (h helper) Swamped(mono.Time) bool { return false }
+func (h helper) Erasures() uint64       { return erasures(h.v.member) }
+
+func (h helper) Touch() {
+	h.v.tickBy(h.v.server.Deadline())
+	h.v.Touch()
+}
+
+// referral is the state of a visitor that has found a keeper busy.
+type referral struct {
+	call    *session.Call
+	askAt   mono.Time
+	referee int
+	// seenAs is its address as the first busy keeper saw it. Symmetric is true if two have differed.
+	seenAs    netip.AddrPort
+	symmetric bool
+}
+
+func (v *Visitor) foundBusy(seenAs netip.AddrPort) {
+	r := v.needHelp()
+	r.seenAs = cmp.Or(r.seenAs, seenAs)
+	r.symmetric = r.symmetric || seenAs != r.seenAs
+}
+
+func (v *Visitor) needHelp() *referral {
+	if v.needed = true; v.referral == nil {
+		v.referral = &referral{referee: int(v.Self[2])}
+	}
+	return v.referral
+}
+
+// seekHelper asks the keepers in turn for a helper.
+func (v *Visitor) seekHelper(now mono.Time) {
+	r := v.needHelp()
+	if r.call != nil && !v.Sessions.Failing(r.call.To) {
+		return
+	}
+	if now < r.askAt {
+		v.tickBy(r.askAt)
+		return
+	}
+	v.Sessions.Cancel(r.call)
+	r.referee, r.askAt = (r.referee+1)%fleet.Seats, now.Add(referGap)
+	r.call = v.ask(now, r.referee, kindRefer, []byte{1, flag(r.symmetric)}, func(now mono.Time, _ standing, rest *wire.Reader) {
+		r.call = nil
+		for _, p := range readParties(rest) {
+			v.reader.AddHelper(now, p)
+		}
+	})
 }

@@ -60,13 +60,17 @@ func (d *Desk) holes() holes {
 	return all[max(0, len(all)-holesNamed):]
 }
 
+// readKnownHoles reads the first field of a look, which is the digest of the holes that its visitor knows.
+func readKnownHoles(look *wire.Reader) uint64 {
+	if look.Len() < 8 {
+		return 0
+	}
+	return look.Uint64()
+}
+
 // look returns the fields of a look's answer.
 func (d *Desk) look(now mono.Time, request *wire.Reader) []byte {
-	var known uint64
-	if request.Len() >= 8 {
-		known = request.Uint64()
-	}
-	s := d.shelf.Summons()
+	known, s := readKnownHoles(request), d.shelf.Summons()
 	s.Loans, s.Appeals = d.noticeOfLoans(now), d.appeals.stand(now)
 	summons, news := s.append(nil), d.holes().news(known)
 	if summons == nil && news != nil {

@@ -3,22 +3,25 @@ package visit
 import (
 	"testing"
 	"time"
-
-	"kestrel.example/skein/internal/base/mono"
 )
 
-func TestALateKeeperGivesBacklogsTheLessTheLaterItIs(t *testing.T) {
-	for waited, want := range map[time.Duration]float64{100 * time.Millisecond: 1.0 / 8, time.Second: 1.0 / 400} {
-		keeper := new(node)
-		desk, sent := &Desk{keeper: reception{keeper}}, 0.0
-		for now := mono.Time(1); now < mono.Time(time.Minute); now = now.Add(time.Millisecond) {
-			if keeper.allowance.Waited(now, waited); !desk.busy(now, false) {
-				desk.spend(now, pageBytes)
-				sent += pageBytes
+func TestASwampedKeeperPutsOffBacklogsButNotShortNews(t *testing.T) {
+	for waited, served := range map[time.Duration]int{100 * time.Millisecond: 2, time.Second: 1} {
+		w := newWorld(t, 1)
+		far, near := w.phone(), w.phone()
+		backlog := far.chain(500, 2000)
+		give(backlog, w.keepers...)
+		give(backlog[:490], near)
+		looks := []func() bool{far.look(), near.look()}
+		for range 30 {
+			for _, k := range w.keepers {
+				k.allowance.Waited(w.now, waited)
 			}
+			w.run(trip, nil)
 		}
-		if share := sent / time.Minute.Seconds() / keeperLimit.Rate; share < want*0.9 || share > want*1.3 {
-			t.Errorf("while packets wait for %v, it sends %.4f of its allowance", waited, share)
+		if !looks[1]() || looks[0]() != (served == 2) || served == 1 && far.logged > 0 {
+			t.Errorf("while packets wait for %v, the long read has got %d bytes, and the short one has ended: %v", waited, far.logged, looks[1]())
 		}
+		w.within(20, "the long read, afterwards", looks[0])
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed"
 )
 
 // Two phones that wake for seconds may never be awake together. So a keeper passes on what its log does not take, because that
@@ -60,8 +61,11 @@ func (l *loans) wanted() (ids []wire.ID) {
 
 // noticeOfLoans reports whether the answer to a look is to ask for a loan call.
 func (d *Desk) noticeOfLoans(now mono.Time) bool {
-	wants := slices.ContainsFunc(d.loans.trays, func(p *tray) bool { return len(p.wants) > 0 })
-	return (wants || len(d.loans.offered) > 0) && d.loans.notices.Take(now, loanNotices, 1)
+	return d.seeksLoans() && d.loans.notices.Take(now, loanNotices, 1)
+}
+
+func (d *Desk) seeksLoans() bool {
+	return len(d.loans.offered) > 0 || slices.ContainsFunc(d.loans.trays, func(p *tray) bool { return len(p.wants) > 0 })
 }
 
 // lend answers a loan call.
@@ -76,7 +80,7 @@ func (d *Desk) lend(now mono.Time, request session.Request, r *wire.Reader) flee
 	} else if refusal != 0 {
 		return refusal
 	}
-	by, busy := borrower(binary.BigEndian.Uint64(from[:])+uint64(s.unit)), d.busy(now, false)
+	by, busy := borrower(binary.BigEndian.Uint64(from[:])+uint64(s.unit)), d.keeper.Allowance().Swamped(now)
 	a := loanAnswer{more: d.takeLoans(now, from, s)}
 	if p := d.noteWish(now, by, s); p != nil && !busy {
 		a.load, a.next = p.page(s)
@@ -95,7 +99,6 @@ func (d *Desk) lend(now mono.Time, request session.Request, r *wire.Reader) flee
 	}
 	a.wanted, a.offered, a.begun = l.wanted(), highest(a.offered), all.lentParts.latest(d.channel, from)
 	answer := a.append(nil)
-	d.spend(now, len(answer))
 	d.answer(request, answer)
 	return 0
 }
@@ -141,7 +144,7 @@ func (d *Desk) nextOrder(served []borrower, holds []wire.ID) order {
 		if d.loans.pack(p, d.logs); serves(p) { // what others were lent may have met it
 			o := order{by: p.by, wish: wish{p.wants, highest(p.has, p.taken), p.floor}, room: d.loans.room(p, p.wants[0])}
 			for _, l := range p.loans {
-				o.haves = append(o.haves, shortHash(l.id))
+				o.haves = append(o.haves, feed.ShortHash(l.id))
 			}
 			return o
 		}

@@ -55,47 +55,11 @@ func (p part) after(had []byte) []byte {
 	return slices.Concat(had, p.bytes)
 }
 
-// storedPart returns the start of a bundle that the member has fetched.
-func (v *Visitor) storedPart() (wire.ID, []byte) {
-	stored := v.member.Thin().Part
-	return stored.ID, stored.Start()
-}
-
 // dropSpentParts deletes those of bundles that have come another way, or been given up. Their texts must not outlast the log's.
 func (v *Visitor) dropSpentParts() {
 	refill := v.member.Thin().Refill.ID // given up, but wanted back
 	spent := func(id wire.ID) bool { return v.member.Holds(id) || v.member.Settled(id) && id != refill }
 	v.noteThin(func(t *folder.Thin) { *t = t.Without(spent) })
-}
-
-// takePart takes an answer to a fetch that holds one.
-func (v *Visitor) takePart(now mono.Time, p *pull, next part) {
-	id, had := v.storedPart()
-	if id != next.id {
-		had = nil
-	}
-	if v.small = max(v.small, longBundle); now.Sub(p.askedAt) < slowPage/2+v.Sessions.Trip() {
-		v.small = min(2*v.small, pageBytes/2)
-	}
-	v.density = max(v.density, float64(next.length))
-	var stored folder.Part
-	again, past := p.span, p.span
-	if p.holds(next.id) {
-		again.from, past.from = next.id, next.id.Next()
-	}
-	if had = next.after(had); len(had) < next.length {
-		stored = folder.PartOf(next.id, had)
-		v.endPull(p, again)
-	} else {
-		rest := []span{past}
-		if next.id == v.named[len(v.named)-1] { // the pass was for no more
-			rest = nil
-		}
-		v.endPull(p, rest...)
-		v.member.Take(p.source.Key, [][]byte{had}, v.beginTaking())
-	}
-	v.noteThin(func(t *folder.Thin) { t.Part = stored })
-	v.judgeLine(len(next.bytes))
 }
 
 // handing is how far a long bundle of a deposit has come at one keeper.

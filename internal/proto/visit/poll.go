@@ -17,6 +17,8 @@ type poll struct {
 	// since is when it began, or last got further. Stuck is true once it has got nowhere for all of patience, or cannot.
 	since mono.Time
 	stuck bool
+	// longStuck is true once it has got nowhere for crowdPatience.
+	longStuck bool
 }
 
 // voter is one keeper's part in a poll.
@@ -83,6 +85,8 @@ func (p *poll) willing(g *guest) (willing int) {
 func (p *poll) judge(now mono.Time, g *guest) {
 	if p.stuck = p.stuck || p.willing(g) < fleet.Quorum || now.Sub(p.since) >= patience; !p.stuck {
 		g.tickBy(now.Add(checkEvery))
+	} else if p.longStuck = now.Sub(p.since) >= crowdPatience; !p.longStuck {
+		g.tickBy(p.since.Add(crowdPatience))
 	}
 }
 

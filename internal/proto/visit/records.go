@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 )
@@ -28,6 +30,9 @@ type Papers interface {
 	Answer(question []byte) []byte
 	TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64)
 	Sequel(answer []byte) []byte
+	LongLacking(answer []byte) []record.ID
+	TakeLong(now mono.Time, raw []byte) bool
+	Raw(id record.ID) []byte
 	// Pressing reports whether the member waits to hear that others have them.
 	Pressing() bool
 }
@@ -43,6 +48,8 @@ type recording struct {
 	// own is the member's digest as of the last answer, or 0.
 	own      uint64
 	question *session.Call
+	// download is nil unless the question is a read of long records.
+	download *download
 	askAt    mono.Time
 	talk     talk
 	// inVain counts the last answers that brought nothing.
@@ -63,6 +70,9 @@ type talk struct {
 	fetched, given bool
 	// long is true while the call under way carries a further part of either.
 	long bool
+	// naming is the last answer, if that has named long records. They are read as a stream, unless that has been in vain.
+	naming   []byte
+	noStream bool
 }
 
 func (v *Visitor) allRecords() []*records {
@@ -103,6 +113,7 @@ func (v *Visitor) RecordsKept() bool {
 
 func (v *Visitor) stopRecording() {
 	v.Sessions.Cancel(v.question)
+	v.stopDownload()
 	for _, call := range v.showing {
 		v.Sessions.Cancel(call)
 	}
@@ -146,7 +157,7 @@ func (v *Visitor) tickRecords(now mono.Time) {
 		v.tickBy(v.askAt)
 	case v.inVain < fleet.Seats:
 		if named == 0 {
-			seat = (v.namedBy + v.inVain) % fleet.Seats
+			seat = (max(0, v.readSeat()) + v.inVain) % fleet.Seats
 			for i := 1; i < fleet.Seats && v.failing(seat); i++ {
 				seat = (seat + 1) % fleet.Seats
 			}
@@ -160,7 +171,17 @@ func (v *Visitor) tickRecords(now mono.Time) {
 
 func (v *Visitor) askRecords(now mono.Time, papers Papers) {
 	v.Sessions.Cancel(v.question)
+	v.stopDownload()
 	t, own := &v.talk, v.own
+	if ids := papers.LongLacking(t.naming); len(ids) > 0 && !t.noStream {
+		v.question = v.downloadRecords(now, t.seat, ids, func(brought bool) {
+			v.question, t.sequel, t.noStream = nil, papers.Sequel(t.naming), !brought
+			if brought {
+				v.reader.Retry()
+			}
+		})
+		return
+	}
 	question := papers.Question(t.named != 0 && !t.fetched)
 	if v.question = nil; question == nil {
 		if t.sequel = nil; t.named == 0 {
@@ -178,6 +199,10 @@ func (v *Visitor) askRecords(now mono.Time, papers Papers) {
 		outdated := papers.Digest() != own
 		brought, whole, theirs := papers.TakeAnswer(now, answer)
 		v.question, v.own = nil, papers.Digest()
+		t.naming = nil
+		if len(papers.LongLacking(answer)) > 0 {
+			t.naming = answer
+		}
 		t.sequel, t.fetched = papers.Sequel(answer), t.fetched || whole || theirs == v.own
 		// A keeper that knows no sequels asks for the same again, however little of it a gift has room for.
 		spurned := gift != nil && !wantsMore && !isWhole(gift)
@@ -194,8 +219,8 @@ func (v *Visitor) askRecords(now mono.Time, papers Papers) {
 		default:
 			v.inVain, v.talk = v.inVain+1, talk{seat: (t.seat + 1) % fleet.Seats}
 		}
-		for i := 0; brought && i < len(v.sources); i++ { // an erased bundle is refused until its records have come
-			v.sources[i].tried = nil
+		if brought { // an erased bundle is refused until its records have come
+			v.reader.Retry()
 		}
 		v.summoned = v.summoned || v.inVain >= fleet.Seats
 	})
@@ -209,6 +234,7 @@ func (v *Visitor) endTalk(now mono.Time, unsaved bool) {
 		return
 	}
 	v.talk, v.stored[t.seat] = talk{seat: t.seat}, v.own
+	v.storeRecord(folder.RecordPart{}) // it may have come over a link meanwhile
 	for _, r := range v.allRecords() {
 		if r[t.seat] == t.named {
 			r[t.seat] = 0

@@ -58,16 +58,27 @@ func (v *Visitor) signLook(fields []byte) (_ []byte, answered func(heads []wire.
 	return binary.BigEndian.AppendUint32(fields, sum), func(heads []wire.ID) { v.behind = v.behind || sumOf(heads) != sum }
 }
 
-// noteLook takes the end of a look. All that a replay can do is spare the device a reminder of what it has.
-func (d *Desk) noteLook(from wire.Key, r *wire.Reader) {
-	unit, step := fleet.Unit(0), push.Looked
-	if r.Len() >= 8 {
-		unit = readUnit(r)
+// lookEnd is what a look says about its visitor. The unit is 0 unless that has subscribed to pushes.
+type lookEnd struct {
+	from wire.Key
+	unit fleet.Unit
+	sum  uint32
+}
+
+func readLookEnd(from wire.Key, r *wire.Reader) lookEnd {
+	if r.Len() < 8 {
+		return lookEnd{from: from}
 	}
-	if unit == 0 || binary.BigEndian.Uint32(r.Bytes(4)) == sumOf(d.shelf.Heads()) {
+	return lookEnd{from, readUnit(r), binary.BigEndian.Uint32(r.Bytes(4))}
+}
+
+// takeLookEnd tells the pusher of a look. All that a replay can do is spare the device a reminder of what it has.
+func (d *Desk) takeLookEnd(look lookEnd) {
+	step := push.Looked
+	if look.unit == 0 || look.sum == sumOf(d.shelf.Heads()) {
 		step |= push.Fetched
 	}
-	d.shelf.Visits(from, unit, step)
+	d.shelf.Visits(look.from, look.unit, step)
 }
 
 func (d *Desk) noteReport(from wire.Key, r *wire.Reader) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -20,66 +19,54 @@ import (
 const (
 	// A keeper is late while its packets wait for over longWait.
 	longWait = 40 * time.Millisecond
-	// From swampedWait it cannot even send what one channel may, and would begin no session for as long as visitors want pages.
-	// So each byte then counts swampedCost times.
-	swampedWait, swampedCost = 500 * time.Millisecond, 10
+	// From swampedWait it begins no long read for swampedFor, so that looks and deposits get through.
+	swampedWait, swampedFor = 500 * time.Millisecond, 200 * time.Millisecond
 	// offerLife is how long a desk holds an offer that nobody needs.
 	offerLife = time.Minute
 	// It holds up to maxOffers while somebody has asked for help within that time, and otherwise spareOffers.
 	maxOffers, spareOffers = 8192, 64
 )
 
-// Allowance is what all the desks of a keeper have left to send. The zero value is full.
+// Allowance is what all the desks of a keeper share.
 type Allowance struct {
 	// Mbit is the keeper's uplink in Mbit/s, or 0 for 1,000.
 	Mbit float64
 	// Unsent is the bytes that wait in its sessions. Over a second's worth show that it cannot send so much.
 	Unsent int
-	bucket flow.Bucket
-	// Until lateUntil, its packets have lately waited for its socket or its processor.
-	lateUntil, swampedUntil mono.Time
-	lean                    flow.Bucket
+	// lateAt is when a packet last waited long for its socket or its processor.
+	lateAt, swampedUntil mono.Time
 	// pools holds the loans of the desks that have any.
 	pools                     []*pool
 	lentParts, depositedParts halves
 }
 
-// Waited says how long a packet has. Backlogs then make way, so that looks and deposits get through.
+// Waited says how long a packet has.
 func (a *Allowance) Waited(now mono.Time, waited time.Duration) {
 	if waited > longWait {
-		a.lateUntil = now.Add(shortRest)
+		a.lateAt = now
 	}
 	if a.swampedUntil = 0; waited > swampedWait { // one long wait among short ones soon passes
-		a.swampedUntil = a.lateUntil
+		a.swampedUntil = now.Add(swampedFor)
 	}
 }
+
+// Swamped reports whether the keeper must put off backlogs for now.
+func (a *Allowance) Swamped(now mono.Time) bool {
+	return now < a.swampedUntil || float64(a.Unsent) > a.Rate()
+}
+
+// Rate returns how many bytes a second the keeper's sessions may send: about a third of its uplink. The rest is left to
+// the mesh and to loss.
+func (a *Allowance) Rate() float64 { return cmp.Or(a.Mbit, 1000) * 40e3 }
 
 // Seeds returns to how many relays of each colour the keeper can afford to send a stream: about a third of its uplink, and
 // few if it has lately been unable to keep up.
 func (a *Allowance) Seeds(now mono.Time) int {
 	const fewSeeds, mbitPerSeed, lateMemory = 8, 5, time.Minute
-	if a.lateUntil != 0 && now.Sub(a.lateUntil) < lateMemory {
+	if a.lateAt != 0 && now.Sub(a.lateAt) < lateMemory {
 		return fewSeeds
 	}
 	return max(fewSeeds, int(cmp.Or(a.Mbit, 1000)/mbitPerSeed))
-}
-
-// limit gives bundles about a third of the uplink, and leaves the rest to the stream, to deposits and to loss.
-func (a *Allowance) limit() flow.Limit {
-	rate := cmp.Or(a.Mbit, 1000) * 40e3
-	return flow.Limit{Rate: rate, Burst: rate / 5}
-}
-
-// whileLate is what is left of that while packets wait. With nothing, a crowd would ask in vain, and none of it become a helper.
-func (a *Allowance) whileLate() flow.Limit {
-	rate := a.limit().Rate / 8
-	return flow.Limit{Rate: rate, Burst: rate / 5}
-}
-
-// ofChannel is what each channel may send whatever the others do.
-func (a *Allowance) ofChannel() flow.Limit {
-	rate := a.limit().Rate / 40
-	return flow.Limit{Rate: rate, Burst: 2 * rate}
 }
 
 // traits says, in an offer, what kind of helper a member is. The lower ones are given out first.
@@ -95,32 +82,9 @@ const (
 
 // referring is a desk's part in that.
 type referring struct {
-	sent flow.Bucket
 	// offers holds those that wait, oldest first. Help is in demand until wantedUntil.
 	offers      [traitKinds][]waiter
 	wantedUntil mono.Time
-}
-
-// busy keeps the second half of the allowance for visitors whose apps wait in Sync.
-func (d *Desk) busy(now mono.Time, urgent bool) bool {
-	a := d.keeper.Allowance()
-	reserve := a.limit().Burst / 2
-	if urgent {
-		reserve = 0
-	}
-	late := now < a.swampedUntil || now < a.lateUntil && a.lean.Left(now, a.whileLate()) <= 0
-	return d.sent.Left(now, a.ofChannel()) <= 0 && (a.bucket.Left(now, a.limit()) <= reserve || float64(a.Unsent) > a.limit().Rate || late)
-}
-
-// spend takes nothing on credit from the allowance, or many light channels would starve a heavy one for long.
-func (d *Desk) spend(now mono.Time, bytes int) {
-	a := d.keeper.Allowance()
-	a.bucket.Take(now, a.limit(), bytes)
-	a.lean.Take(now, a.whileLate(), bytes)
-	if now < a.swampedUntil {
-		bytes *= swampedCost
-	}
-	d.sent.Take(now, a.ofChannel(), bytes)
 }
 
 func (d *Desk) takeOffer(now mono.Time, request session.Request, t traits) {

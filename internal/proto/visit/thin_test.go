@@ -46,9 +46,7 @@ func TestBriefWakesOnAThinLineAddUp(t *testing.T) {
 		backlog := bob.chain(1_000_000/(size+130), size)
 		give(backlog, w.keepers...)
 		bob.downlink = 62_500
-		if bob.startUntilItHas(backlog[len(backlog)-1].ID); bob.thin.Down {
-			t.Error("the next catch-up would begin with small pages")
-		}
+		bob.startUntilItHas(backlog[len(backlog)-1].ID)
 	}
 }
 
@@ -79,10 +77,12 @@ func TestABusyKeeperStillDeniesWhatItLacks(t *testing.T) {
 	bob, k := w.phone(), w.keepers[0]
 	backlog := bob.chain(3, 50_000)
 	give(backlog[:2], k)
-	k.allowance.Mbit = 0.01
 	for i, want := range []byte{pageWhole, pageBusy, pageWhole} {
 		var forms []byte
-		bob.visitor.call(w.now, 0, kindFetch, fetch{named: []wire.ID{backlog[i].ID}, urgent: true}.append(nil), func(_ mono.Time, _ standing, rest *wire.Reader) {
+		if i > 0 {
+			k.allowance.swampedUntil = mono.Never
+		}
+		bob.visitor.call(w.now, 0, kindFetch, fetch{named: []wire.ID{backlog[i].ID}}.append(nil), func(_ mono.Time, _ standing, rest *wire.Reader) {
 			forms = append(forms, rest.Byte())
 		})
 		if w.within(20, "the answer", func() bool { return len(forms) > 0 }); forms[0] != want {

@@ -95,16 +95,14 @@ func TestALongBranchUnderTheTopTakesFewRoundTrips(t *testing.T) {
 	}
 }
 
-func TestABacklogComesFromAllKeepersAndOnce(t *testing.T) {
+func TestABacklogComesOnce(t *testing.T) {
 	w := newWorld(t, 1)
 	bob := w.phone()
 	backlog := bob.chain(10_000, 400)
 	give(backlog, w.keepers...)
 	w.within(22, "5 MB", bob.look())
-	for _, k := range w.keepers {
-		if share := float64(k.bytes) / float64(len(backlog)*len(backlog[1].Raw)); share < 0.25 || share > 0.5 {
-			t.Errorf("a keeper sent %.2f of it", share)
-		}
+	if sent := w.keepers[0].bytes + w.keepers[1].bytes + w.keepers[2].bytes; float64(sent) > 1.1*float64(bob.logged) {
+		t.Errorf("the keepers sent %d bytes for %d", sent, bob.logged)
 	}
 }
 
@@ -206,17 +204,23 @@ func TestASummonsReachesAVisitorThatIsWatching(t *testing.T) {
 	}
 }
 
-func TestAVisitorOfABusyChannelJoinsTheMeshOnceItHasCaughtUp(t *testing.T) {
-	w := newWorld(t, 1)
-	give(w.keepers[0].chain(500, 2000), w.keepers...)
-	for _, k := range w.keepers {
-		k.summons.Streams = true
+func TestAVisitorOfABusyChannelJoinsTheMeshOnceItHasCaughtUpIfTheKeepersAreShortOfRoom(t *testing.T) {
+	for _, short := range []bool{false, true} {
+		w := newWorld(t, 1)
+		give(w.keepers[0].chain(500, 2000), w.keepers...)
+		for _, k := range w.keepers {
+			if k.summons.Streams = true; short {
+				k.allowance.swampedUntil = w.now.Add(3 * trip)
+			}
+		}
+		bob := w.phone()
+		if w.within(20, "the look", bob.look()); bob.visitor.Abreast() {
+			t.Error("a phone that sleeps at once would have joined")
+		}
+		if joins := w.run(trip*5/4, bob.visitor.Abreast); joins != short {
+			t.Errorf("the keepers were short of room: %v, and it joins: %v", short, joins)
+		}
 	}
-	bob := w.phone()
-	if w.within(20, "the look", bob.look()); bob.visitor.Summoned() {
-		t.Error("a phone that sleeps at once would have joined")
-	}
-	w.within(1, "the summons", bob.visitor.Summoned)
 }
 
 func TestAStrangerIsServedNothing(t *testing.T) {
@@ -279,9 +283,12 @@ func TestALookHasAllThatWasKeptBeforeIt(t *testing.T) {
 // FuzzRequest has a member send a keeper anything.
 func FuzzRequest(f *testing.F) {
 	for k := range byte(kindTold) + 2 {
-		f.Add(k, fetch{span{wire.ID{}, 1 << 63}, []uint32{1}, []wire.ID{{Height: 1}}, true, 9, 1 << 63, 1, 9, wire.ID{Height: 1}, true}.append(nil))
+		f.Add(k, fetch{[]wire.ID{{Height: 1}}, 9, 1 << 63, 1, 9, wire.ID{Height: 1}, 0}.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, k byte, fields []byte) {
+		if kind(k) == kindRead { // its answer is a stream, and FuzzRead covers it
+			return
+		}
 		w := newWorld(t, 1)
 		bob, answered := w.phone(), false
 		give(bob.chain(3, 10), w.keepers...)

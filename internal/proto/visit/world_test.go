@@ -18,7 +18,9 @@ import (
 	"kestrel.example/skein/internal/net/link/linktest"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/causal"
+	"kestrel.example/skein/internal/proto/feed"
 	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/store"
 )
 
 const trip = 100 * time.Millisecond
@@ -62,17 +64,25 @@ type node struct {
 	// sent counts its packets and their bytes.
 	sent, bytes int
 
-	log        map[wire.ID]*wire.Bundle
-	ids, heads []wire.ID
+	log map[wire.ID]*wire.Bundle
+	// ids holds those of the log in ascending order, and order in the order of their delivery.
+	ids, order, heads []wire.ID
+	intake            feed.Intake
+	// callsBack holds what the endpoint's streams have asked for.
+	callsBack []func(mono.Time)
 
 	// hands is true for a keeper whose carrier never publishes what it is handed.
-	hands     bool
+	hands bool
+	// bars is true for one that serves nobody.
+	bars      bool
 	desk      *Desk
 	view      fleet.View
 	full      fleet.Refusal
 	summons   Summons
 	allowance Allowance
 
+	// drops is true for a phone that loses what it takes.
+	drops   bool
 	visitor *Visitor
 	unkept  []*wire.Bundle
 	logged  int64
@@ -104,14 +114,17 @@ func (w *world) add() *node {
 	i := len(w.nodes)
 	n := &node{w: w, private: privateKey(i), addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)), log: map[wire.ID]*wire.Bundle{}}
 	n.Graph = causal.New(n, wire.Direct{}, channel)
-	n.endpoint = session.New(session.Config{Key: n.private, Suite: linktest.Unsigned{}, Entropy: rand.NewChaCha8([32]byte{byte(i)}), Jobs: &w.jobs, Send: n.send})
+	n.endpoint = session.New(session.Config{
+		Key: n.private, Suite: linktest.Unsigned{}, Entropy: rand.NewChaCha8([32]byte{byte(i)}), Jobs: &w.jobs, Send: n.send,
+		Room: n.intake.Room, Back: func(call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
+	})
 	w.nodes = append(w.nodes, n)
 	return n
 }
 
 func (w *world) phone() *node {
 	p := w.add()
-	p.visitor = New(Config{Secret: secret, Self: wire.KeyOf(p.private), Sessions: p.endpoint, Touch: func() {}}, p, w.list)
+	p.visitor = New(Config{Secret: secret, Self: wire.KeyOf(p.private), Sessions: p.endpoint, Intake: &p.intake, Touch: func() {}}, p, w.list)
 	p.visitor.Wake(w.now)
 	return p
 }
@@ -162,7 +175,13 @@ func (w *world) step() (next mono.Time) {
 		if part.Deadline() <= w.now {
 			part.Tick(w.now)
 		}
-		n.endpoint.Flush(w.now)
+		for n.endpoint.Flush(w.now); len(n.callsBack) > 0; n.endpoint.Flush(w.now) {
+			calls := n.callsBack
+			n.callsBack = nil
+			for _, call := range calls {
+				call(w.now)
+			}
+		}
 		next = min(next, part.Deadline(), n.endpoint.Deadline())
 	}
 	return next
@@ -252,11 +271,17 @@ func (n *node) WholeFrom() uint64              { return 0 }
 func (n *node) Fetches() bool                  { return true }
 func (n *node) Syncing(wire.ID) bool           { return false }
 func (n *node) NewerList(fleet.Keeper)         {}
+func (n *node) Crowd() bool                    { return false }
 func (n *node) Subscribed() bool               { return false }
 func (n *node) Touch()                         {}
 func (n *node) RefusesDeposit() fleet.Refusal  { return n.full }
 
-func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) { return n.view, 0 }
+func (n *node) Standing(wire.Key) (fleet.View, fleet.Refusal) {
+	if n.bars {
+		return fleet.View{}, fleet.Barred
+	}
+	return n.view, 0
+}
 
 func (n *node) Subscribe(_ wire.Key, _ []byte, done func(push.Answer)) { done(push.Answer{}) }
 
@@ -281,7 +306,7 @@ func (n *node) Invite(visitor netip.AddrPort, rate float64) {
 func (n *node) Append(b *wire.Bundle) error {
 	n.logged += int64(len(b.Raw))
 	at, _ := slices.BinarySearchFunc(n.ids, b.ID, wire.ID.Compare)
-	n.log[b.ID], n.ids = b, slices.Insert(n.ids, at, b.ID)
+	n.log[b.ID], n.ids, n.order = b, slices.Insert(n.ids, at, b.ID), append(n.order, b.ID)
 	n.heads = slices.SortedFunc(slices.Values(append(slices.DeleteFunc(slices.Clone(n.heads), b.Covers), b.ID)), wire.ID.Compare)
 	return nil
 }
@@ -293,9 +318,49 @@ func (n *node) List(from wire.ID, below uint64, into []wire.ID) []wire.ID {
 	return into
 }
 
+func (n *node) Locate(id wire.ID) (store.Cursor, bool) {
+	at := slices.Index(n.order, id)
+	return store.Cursor(max(at, 0)), at >= 0
+}
+
+func (n *node) FirstAbove(height uint64) store.Cursor {
+	if at := slices.IndexFunc(n.order, func(id wire.ID) bool { return id.Height > height }); at >= 0 {
+		return store.Cursor(at)
+	}
+	return store.Cursor(len(n.order))
+}
+
+func (n *node) BytesFrom(from store.Cursor) (bytes int64) {
+	for _, id := range n.order[from:] {
+		bytes += int64(len(n.log[id].Raw))
+	}
+	return bytes
+}
+
+func (n *node) Scan(from store.Cursor, bytes int, wanted func(wire.ID) bool) (records []store.Stored, _ store.Cursor, ended bool) {
+	for ; int(from) < len(n.order) && bytes > 0; from++ {
+		if b := n.log[n.order[from]]; wanted(b.ID) {
+			records, bytes = append(records, store.Stored{ID: b.ID, Raw: b.Raw}), bytes-len(b.Raw)
+		}
+	}
+	return records, from, int(from) >= len(n.order)
+}
+
+func (n *node) Latest(yield func(wire.ID) bool) {
+	for _, id := range slices.Backward(n.order) {
+		if !yield(id) {
+			return
+		}
+	}
+}
+
+func (n *node) Parked(from, below uint64) []wire.ID { return n.Between(from, below) }
+func (n *node) Partial() (wire.ID, []byte)          { return n.thin.Part.ID, n.thin.Part.Start() }
+func (n *node) SetPartial(id wire.ID, start []byte) { n.thin.Part = folder.PartOf(id, start) }
+
 func (n *node) Take(_ wire.Key, raws [][]byte, done func(mono.Time)) {
 	for _, raw := range raws {
-		if b, err := wire.Parse(channel, raw); err == nil {
+		if b, err := wire.Parse(channel, raw); err == nil && !n.drops {
 			give([]*wire.Bundle{b}, n)
 		}
 	}

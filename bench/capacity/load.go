@@ -1,0 +1,56 @@
+package capacity
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Load is what one server is offered.
+type Load struct {
+	text string
+	// Wakes and Sends are in calls a second.
+	Wakes, Sends int
+	// Readers is how many phones read backlogs, as fast as they can.
+	Readers int
+	// Cold has each wake come from a phone that has no resumption ticket.
+	Cold bool
+	// Alone has messages go to the measured keeper only, so that a small machine can load it fully. Its siblings copy them by polls.
+	Alone bool
+	// Only, unless empty, is a part of the names of the systems that get this load.
+	Only string
+}
+
+// ParseLoad reads a text such as "wakes=5000,sends=2000,cold,only=new".
+func ParseLoad(text string) (load Load, err error) {
+	load.text = text
+	for part := range strings.SplitSeq(text, ",") {
+		switch name, value, _ := strings.Cut(part, "="); name {
+		case "wakes":
+			load.Wakes, err = parseCount(value)
+		case "sends":
+			load.Sends, err = parseCount(value)
+		case "readers":
+			load.Readers, err = parseCount(value)
+		case "cold":
+			load.Cold = true
+		case "alone":
+			load.Alone = true
+		case "only":
+			load.Only = value
+		default:
+			err = fmt.Errorf("a load has no part %q", name)
+		}
+		if err != nil {
+			return load, err
+		}
+	}
+	return load, nil
+}
+
+func parseCount(text string) (int, error) {
+	count, err := strconv.ParseUint(text, 10, 24)
+	return int(count), err
+}
+
+func (l Load) String() string { return l.text }

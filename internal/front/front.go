@@ -1,0 +1,250 @@
+package front
+
+import (
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/net/consent"
+	"kestrel.example/skein/internal/net/link"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/net/udp"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+const (
+	// A front whose packets wait for over longWait drops hellos unread. So it catches up, and the sessions that stand lose no packets.
+	longWait = 100 * time.Millisecond
+	// writeEvery is how many packets a front gathers at most before it sends them.
+	writeEvery = 256
+	// cellsInTurn is how many packets of streams it sends before it looks for other work. They take about a quarter of a millisecond.
+	cellsInTurn = 128
+	// longestSleep is how rarely an idle front steps its endpoint, which then forgets old ticket keys.
+	longestSleep = time.Minute
+	// readRetry is the pause after failed reads, so that a broken socket does not spin.
+	readRetry = 50 * time.Millisecond
+)
+
+// front is one socket and its sessions. Two goroutines take turns at it: one when packets come, and one for mail and timers.
+type front struct {
+	group *Group
+	port  udp.Port
+	// post is the Poster of its requests. It adds to held, which the engine's lock guards.
+	post session.Poster
+	held []func(mono.Time)
+
+	mailMu  sync.Mutex
+	mail    []func(mono.Time)
+	stirred chan struct{}
+
+	// unsent is the endpoint's Held, and waited how long the last packet had waited in the socket.
+	unsent, waited atomic.Int64
+	// sent is the BytesOut of its counts.
+	sent atomic.Uint64
+
+	mu       sync.Mutex // guards all below
+	endpoint *session.Endpoint
+	jobs     offload.Queue
+	consent  consent.Host
+	timer    *time.Timer
+	timerAt  mono.Time
+	counts   Counts
+	budget   budget
+	// wall is the time of the present turn. Out and notes gather what it yields.
+	wall  time.Time
+	out   udp.Batch
+	notes []visit.LookNote
+}
+
+func newFront(g *Group, port udp.Port) *front {
+	f := &front{group: g, port: port, stirred: make(chan struct{}, 1), timer: time.NewTimer(0)}
+	f.post = func(call func(mono.Time)) { f.held = append(f.held, call) }
+	var seed [32]byte
+	rand.Read(seed[:])
+	f.endpoint = session.New(session.Config{
+		Key: g.config.Key, Suite: link.Secure{}, Entropy: mathrand.NewChaCha8(seed), Jobs: &f.jobs, Send: f.send, Back: g.inbox.putCall,
+		Shares: len(g.config.Ports),
+	})
+	f.endpoint.Handler, f.endpoint.Tickets = f.handle, &g.tickets
+	f.endpoint.SetFlushLimit(cellsInTurn)
+	return f
+}
+
+func (f *front) readPackets() {
+	for failing := false; ; {
+		datagrams, waited, err := f.port.ReadBatch()
+		switch {
+		case err == nil:
+			failing = false
+			f.serve(datagrams, waited)
+		case errors.Is(err, net.ErrClosed):
+			return
+		case !failing: // one failure may be about one packet, so read on at once
+			f.group.config.Log.Warn("cannot read from the socket", "error", err)
+			failing = true
+		default:
+			select {
+			case <-f.group.stopping:
+				return
+			case <-time.After(readRetry):
+			}
+		}
+	}
+}
+
+func (f *front) serve(datagrams []udp.Datagram, waited time.Duration) {
+	f.waited.Store(int64(waited))
+	f.turn(datagrams, waited > longWait)
+	f.waited.Store(0)
+	runtime.Gosched() // a front that always has work would keep its core from the engine for 10 ms
+}
+
+func (f *front) lag() time.Duration { return time.Duration(f.waited.Load()) }
+
+func (f *front) awaitMail() {
+	for {
+		select {
+		case <-f.group.stopping:
+			f.turn(nil, false)
+			return
+		case <-f.stirred:
+		case <-f.timer.C:
+		}
+		// While all cores are busy, as with backlogs, the Go runtime wakes the reader only every 10 ms.
+		f.serve(f.port.PollBatch())
+	}
+}
+
+// deliver has functions run in the front's next turn.
+func (f *front) deliver(calls ...func(mono.Time)) {
+	f.mailMu.Lock()
+	f.mail = append(f.mail, calls...)
+	f.mailMu.Unlock()
+	signal(f.stirred)
+}
+
+func (f *front) release() {
+	if len(f.held) > 0 {
+		f.deliver(f.held...)
+		clear(f.held)
+		f.held = f.held[:0]
+	}
+}
+
+func (f *front) takeMail() (mail []func(mono.Time)) {
+	f.mailMu.Lock()
+	defer f.mailMu.Unlock()
+	mail, f.mail = f.mail, nil
+	return mail
+}
+
+// turn handles the mail and some packets, and sends all that is due.
+func (f *front) turn(datagrams []udp.Datagram, behind bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	g := f.group
+	now := g.config.Now()
+	f.wall = g.config.Wall()
+	for _, call := range f.takeMail() {
+		call(now)
+	}
+	for _, d := range datagrams {
+		f.receive(now, d, behind)
+	}
+	for _, job := range f.jobs.Take() {
+		g.handshakes <- func() { // never waits: the endpoints together have no more greetings than it holds
+			job.Run()
+			f.deliver(job.Done)
+		}
+	}
+	f.passNotes()
+	f.reviewBudget(now)
+	f.endpoint.Flush(now)
+	f.write()
+	f.sent.Store(f.counts.BytesOut)
+	f.unsent.Store(int64(f.endpoint.Held()))
+	if due := min(f.endpoint.Deadline(), now.Add(longestSleep)); due < f.timerAt || f.timerAt <= now {
+		f.timerAt = due
+		f.timer.Reset(due.Sub(now))
+	}
+}
+
+func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
+	packet, ofKeeper := consent.Peek(d.Data), f.group.isKeeper(d.Addr)
+	if ofKeeper || !session.ForServer(packet) {
+		f.group.inbox.putDatagram(udp.Datagram{Addr: d.Addr, Data: slices.Clone(d.Data)}, packet, ofKeeper)
+		return
+	}
+	f.counts.PacketsIn++
+	f.counts.BytesIn += uint64(len(d.Data))
+	if behind && session.IsHello(packet) {
+		f.counts.TurnedAway++
+		return
+	}
+	f.endpoint.Receive(now, d.Addr, f.consent.In(d.Addr, d.Data))
+}
+
+// handle answers a request from the board, or passes it to the engine, or sheds it if the engine is too far behind.
+func (f *front) handle(now mono.Time, request session.Request) {
+	g := f.group
+	if note, answered := g.config.Board.Answer(now, f.wall, request); answered {
+		f.counts.BoardAnswers++
+		f.notes = append(f.notes, note)
+		return
+	}
+	c, further := classOfRequest(request.Body), time.Duration(0)
+	if c == deposits {
+		further = g.config.ChecksWait()
+	}
+	shed := g.inbox.shedding(c, further)
+	if shed > 0 && shed > visit.Rank(request.From(), request.Body, f.wall) && g.config.Board.Postpone(request) {
+		f.counts.TurnedAway++
+		return
+	}
+	f.passNotes() // a phone's report refers to its last look
+	if !g.inbox.putRequest(c, request.Remote(f.post)) {
+		request.HangUp() // its caller has had an acknowledgement, and repeats the call only in a new session
+	}
+}
+
+func (f *front) passNotes() {
+	if len(f.notes) > 0 {
+		f.group.inbox.putNotes(f.notes)
+		f.notes = f.notes[:0]
+	}
+}
+
+func (f *front) send(to netip.AddrPort, packet []byte) {
+	datagram := f.consent.Out(to, packet)
+	f.counts.BytesOut += uint64(len(datagram))
+	if f.out.Add(to, datagram); f.out.Len() == writeEvery {
+		f.write()
+	}
+}
+
+func (f *front) write() {
+	if f.out.Len() == 0 {
+		return
+	}
+	failed := f.port.WriteBatch(&f.out)
+	f.counts.PacketsOut += uint64(f.out.Len() - failed)
+	f.counts.WriteErrors += uint64(failed)
+	f.out.Reset()
+}
+
+func (f *front) snapshot() Counts {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	counts := f.counts
+	counts.Load = counts.Plus(f.endpoint.Load())
+	return counts
+}

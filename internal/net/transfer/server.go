@@ -1,0 +1,171 @@
+package transfer
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/ranked"
+	"kestrel.example/skein/internal/net/link"
+)
+
+const (
+	// maxRun is the most cells that a sender sends in one turn. With their parity they about fit the 64 KB of one GSO call.
+	maxRun = 40
+	// Under a budget, a turn takes about turnTime of it, and has between leastTurn and sharedTurn cells.
+	turnTime, leastTurn, sharedTurn = 20 * time.Millisecond, 2, 16
+	// budgetBurst is how much unused budget a server saves up. It makes up for timers that fire late.
+	budgetBurst = 5 * time.Millisecond
+	// A server refuses new readers when each would get under leastShare bytes a second, but it always takes leastReaders.
+	leastShare, leastReaders = 512 << 10, 4
+	// longestWait is how long a sender may wait for its turn before the server counts as overloaded.
+	longestWait = 500 * time.Millisecond
+)
+
+// Server schedules all the senders of one endpoint, and shares its egress budget among them. The zero value has no limit.
+//
+// Senders take turns. One that had nothing to send until just now, such as a live follower or a phone that is only a
+// little behind, goes before those with a backlog.
+type Server struct {
+	budget flow.Limit
+	// spent counts all bytes against the budget, and charged those that were sent outside any stream.
+	spent, charged flow.Bucket
+	// fresh and backlogged hold the senders that wait only for their turn, and timers those that wait for a time.
+	fresh, backlogged []*Sender
+	timers            ranked.Queue[*Sender]
+	serial            uint64
+	// resumeAt is when the budget allows the next turn.
+	resumeAt mono.Time
+	// unreleased counts the bytes that were sent, and may yet have to be read again.
+	unreleased int64
+	stats      ServerStats
+	// flushLimit, unless 0, is the number of cells after which a Flush ends.
+	flushLimit uint64
+
+	// These are scratch space, which all senders share.
+	run     run
+	request request
+	bytes   []byte
+	coders  coders
+}
+
+// ServerStats counts what a server has done since it started.
+type ServerStats struct {
+	// Streams is the number that are open now.
+	Streams int `json:"streams"`
+	// Bytes counts the streams' bytes that were sent for the first time, and Repeated those that were sent again.
+	Bytes    uint64 `json:"bytes"`
+	Repeated uint64 `json:"repeated"`
+	// Cells counts all cells, of which Parity were parity and Probes were empty.
+	Cells  uint64 `json:"cells"`
+	Parity uint64 `json:"parity"`
+	Probes uint64 `json:"probes"`
+}
+
+// Stats returns a snapshot.
+func (s *Server) Stats() ServerStats { return s.stats }
+
+// SetBudget limits what the server sends, in bytes a second. Zero means no limit.
+func (s *Server) SetBudget(rate float64) {
+	s.budget = flow.Limit{Rate: rate, Burst: max(rate*budgetBurst.Seconds(), link.UsualPacket)}
+}
+
+// SetFlushLimit has each Flush end once it has sent about so many cells. Deadline is then due at once, and the driver can
+// handle other packets first. Zero means no limit.
+func (s *Server) SetFlushLimit(cells uint64) { s.flushLimit = cells }
+
+// Charge takes bytes that were sent outside any stream, such as the answers to calls, from the budget. They never wait
+// for streams. They count for half of the budget at most, so that streams go on however many calls there are.
+func (s *Server) Charge(now mono.Time, bytes int) {
+	half := flow.Limit{Rate: s.budget.Rate / 2, Burst: s.budget.Rate * longestWait.Seconds() / 4}
+	if s.budget.Rate > 0 && s.charged.Take(now, half, bytes) {
+		s.spent.Spend(now, s.budget, bytes)
+	}
+}
+
+// Busy returns zero if the server can afford another reader. Otherwise it returns how long that reader should stay away.
+func (s *Server) Busy(now mono.Time) time.Duration {
+	if s.budget.Rate == 0 {
+		return 0
+	}
+	crowded := len(s.backlogged) >= max(leastReaders, int(s.budget.Rate/leastShare))
+	if crowded || overdue(now, s.fresh) {
+		return 2 * longestWait
+	}
+	return 0
+}
+
+func overdue(now mono.Time, queue []*Sender) bool {
+	return len(queue) > 0 && now.Sub(queue[0].queuedAt) > longestWait
+}
+
+// Deadline returns when Flush is next due, if no input comes first.
+func (s *Server) Deadline() mono.Time {
+	due := mono.Never
+	if len(s.timers) > 0 {
+		due = s.timers[0].due
+	}
+	if len(s.fresh)+len(s.backlogged) > 0 {
+		due = min(due, s.resumeAt)
+	}
+	return due
+}
+
+// Flush sends all that is due.
+func (s *Server) Flush(now mono.Time) {
+	for len(s.timers) > 0 && s.timers[0].due <= now {
+		s.timers[0].schedule(now)
+	}
+	for before := s.stats.Cells; len(s.fresh)+len(s.backlogged) > 0; {
+		if s.flushLimit > 0 && s.stats.Cells-before >= s.flushLimit {
+			s.resumeAt = now
+			return
+		}
+		turn := maxRun
+		if s.budget.Rate > 0 {
+			if s.spent.Left(now, s.budget) <= 0 {
+				s.resumeAt = s.spent.Refilled(now, s.budget)
+				return
+			}
+			if len(s.fresh)+len(s.backlogged) > 1 || s.budget.Rate*turnTime.Seconds() < maxRun*cellSize {
+				turn = min(max(int(s.budget.Rate*turnTime.Seconds()/cellSize), leastTurn), sharedTurn)
+			}
+		}
+		sender := s.next(now)
+		if !sender.backlog { // a short read leaves whole, as the answer to a call would
+			turn = maxRun
+		}
+		sender.queued = false
+		sender.takeTurn(now, turn)
+		sender.schedule(now)
+	}
+}
+
+// next removes the sender whose turn it is from its queue.
+func (s *Server) next(now mono.Time) *Sender {
+	queue := &s.fresh
+	if len(s.fresh) == 0 || overdue(now, s.backlogged) && s.backlogged[0].queuedAt < s.fresh[0].queuedAt.Add(-longestWait) {
+		queue = &s.backlogged
+	}
+	sender := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return sender
+}
+
+func (s *Server) enqueue(now mono.Time, sender *Sender) {
+	sender.queued, sender.queuedAt = true, now
+	if sender.backlog {
+		s.backlogged = append(s.backlogged, sender)
+	} else {
+		s.fresh = append(s.fresh, sender)
+	}
+}
+
+func (s *Server) plan(sender *Sender, due mono.Time) {
+	sender.due = due
+	if due == mono.Never {
+		s.timers.Remove(sender)
+	} else {
+		s.timers.Set(sender)
+	}
+}

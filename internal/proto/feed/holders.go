@@ -1,0 +1,196 @@
+package feed
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// holder is a node that the reader may read from: a keeper, or a phone that has offered to help.
+type holder struct {
+	fleet.Keeper
+	helper bool
+	// heads holds those that a keeper has last named. They are asked for from askAt on, if a standing read has not brought them by then.
+	heads []wire.ID
+	askAt mono.Time
+	// asked holds the IDs that reads from it have wanted since then.
+	asked map[wire.ID]bool
+	// after is the last position of a read from it that the member has taken.
+	after wire.ID
+	// It is not asked before restUntil. Busy is true if that is because it has said so.
+	restUntil mono.Time
+	busy      bool
+	// refusals counts those since it named its heads. Once it is dismissed, it is not asked for news until it names them again.
+	refusals  int
+	dismissed bool
+}
+
+// Named takes the heads of a keeper, in ascending order. The reader goes on to get those that the member lacks.
+func (r *Reader) Named(now mono.Time, keeper fleet.Keeper, heads []wire.ID) {
+	h := r.keeper(keeper)
+	if h.askAt <= now {
+		h.askAt = now.Add(r.config.Sessions.Trip())
+	}
+	h.heads, h.asked, h.refusals, h.dismissed = heads, nil, 0, false
+	r.due = min(r.due, now)
+}
+
+// WasNamed reports whether those are the heads that Named last took for a keeper.
+func (r *Reader) WasNamed(keeper fleet.Keeper, heads []wire.ID) bool {
+	return slices.Equal(r.keeper(keeper).heads, heads)
+}
+
+// Retry has the keepers asked again for all that is lacking. It is for a member that may now take what it has refused.
+func (r *Reader) Retry() {
+	for _, h := range r.keepers {
+		h.asked, h.after = nil, wire.ID{}
+		r.storePosition(h, wire.ID{})
+	}
+}
+
+// AddHelper takes a phone that will serve the reader while the keepers are busy.
+func (r *Reader) AddHelper(now mono.Time, helper fleet.Keeper) {
+	r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true}), min(r.due, now)
+}
+
+func (r *Reader) takeHelper() *holder {
+	h := r.helpers[0]
+	r.helpers = r.helpers[1:]
+	return h
+}
+
+func (r *Reader) keeper(keeper fleet.Keeper) *holder {
+	at := slices.IndexFunc(r.keepers, func(h *holder) bool { return h.Keeper == keeper })
+	if at < 0 {
+		at, r.keepers = len(r.keepers), append(r.keepers, &holder{Keeper: keeper})
+		if r.config.Positions != nil {
+			r.keepers[at].after = r.config.Positions.Load(keeper)
+		}
+	}
+	return r.keepers[at]
+}
+
+// Positions stores, for each keeper, how far a read has come that brought nothing new. They are hints: losing one costs
+// bytes, and a wrong one makes a read begin too late, which the reader finds out as usual.
+type Positions interface {
+	Load(keeper fleet.Keeper) wire.ID
+	// Store takes the zero value to forget a position.
+	Store(keeper fleet.Keeper, after wire.ID)
+}
+
+func (r *Reader) storePosition(h *holder, after wire.ID) {
+	if r.config.Positions != nil && !h.helper {
+		r.config.Positions.Store(h.Keeper, after)
+	}
+}
+
+func (r *Reader) failing(h *holder) bool { return r.config.Sessions.Failing(session.Server(h.Keeper)) }
+
+// wantsOf returns, in ascending order, the lowest IDs that the member lacks and a keeper may have.
+func (r *Reader) wantsOf(h *holder, gaps []wire.ID) []wire.ID {
+	top := topOf(h.heads)
+	if r.read != nil && r.read.holder == h {
+		top = wire.MaxHeight // its heads are older than its stream
+	}
+	ids := slices.DeleteFunc(slices.Concat(gaps, h.heads), func(id wire.ID) bool { return id.Height > top || r.config.Member.Holds(id) })
+	ids = ascending(ids)
+	return ids[:min(len(ids), maxWanted)]
+}
+
+// isNew reports whether asking a keeper for id may bring it. One keeper's try stands for all that have the same heads,
+// once two keepers have denied the ID.
+func (r *Reader) isNew(h *holder, id wire.ID) bool {
+	triedAlike := func(other *holder) bool { return other.asked[id] && slices.Equal(other.heads, h.heads) }
+	return !h.asked[id] && (!r.config.Denied(id) || !slices.ContainsFunc(r.keepers, triedAlike))
+}
+
+// choose returns the keeper to read from next, or nil. Waits is true if there is one that cannot be asked yet, and busy
+// if one of those has said that it is busy.
+func (r *Reader) choose(now mono.Time, gaps []wire.ID) (next *holder, waits, busy bool) {
+	for _, h := range r.keepers {
+		hasNews := slices.ContainsFunc(r.wantsOf(h, gaps), func(id wire.ID) bool { return r.isNew(h, id) })
+		if !hasNews || h.dismissed || r.failing(h) {
+			continue
+		}
+		readyAt := h.restUntil
+		if r.read != nil && !slices.ContainsFunc(gaps, func(id wire.ID) bool { return r.isNew(h, id) }) {
+			readyAt = max(readyAt, h.askAt)
+		}
+		if now < readyAt {
+			waits, busy, r.due = true, busy || h.busy, min(r.due, readyAt)
+		} else if next == nil || r.read != nil && r.read.holder == h {
+			next = h
+		}
+	}
+	return next, waits, busy
+}
+
+// Refusal is why a holder has answered a request with no stream.
+type Refusal struct {
+	// Busy is true if the holder cannot afford the read just now, and Restart if the reader is to ask again at once.
+	Busy, Restart bool
+	// Passing is true if the holder expects to serve soon.
+	Passing bool
+	// SeenAs is the reader's address as a busy holder sees it.
+	SeenAs netip.AddrPort
+}
+
+const (
+	// A keeper that is busy is left alone for shortRest if the app waits, and otherwise for longRest.
+	shortRest, longRest = 300 * time.Millisecond, 1500 * time.Millisecond
+	// maxRefusals is how often in a row a passing refusal is waited out.
+	maxRefusals = 4
+	// refusedRest is for how long a keeper that has refused is not followed.
+	refusedRest = 2 * time.Second
+	// A helper that sends nothing for slowHelper is dropped.
+	slowHelper = 2 * time.Second
+)
+
+// refused ends a read that its holder has refused, or has filled with nonsense.
+func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
+	if r.read != d {
+		return
+	}
+	r.closeRead()
+	r.wake(now)
+	switch h := d.holder; {
+	case why.Restart:
+	case why.Busy && r.Urgent:
+		h.busy, h.restUntil = true, now.Add(shortRest)
+	case why.Busy:
+		h.busy, h.restUntil = true, now.Add(longRest)
+	case why.Passing && h.refusals < maxRefusals:
+		h.restUntil, h.refusals = now.Add(firstPause<<h.refusals), h.refusals+1
+	default:
+		h.dismissed, r.followAt = true, now.Add(refusedRest)
+	}
+}
+
+// finished ends a read whose stream has ended. A helper's does so at the end of its log.
+func (r *Reader) finished(now mono.Time, d *read, err error) {
+	if r.read != d {
+		return
+	}
+	if r.closeRead(); err != nil {
+		d.holder.restUntil = now.Add(firstPause)
+	} else if !d.holder.helper {
+		r.followAt = now.Add(r.Interval)
+	} else if d.reached > 0 { // what is left is probably short enough for a busy keeper
+		for _, h := range r.keepers {
+			h.restUntil = 0
+		}
+	}
+	r.wake(now)
+}
+
+func topOf(heads []wire.ID) uint64 {
+	if len(heads) == 0 {
+		return 0
+	}
+	return heads[len(heads)-1].Height
+}

@@ -1,0 +1,126 @@
+package feed
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// maxPlanned bounds the IDs that one read sends before the log. The reader asks again for the rest of a longer branch.
+	maxPlanned = 16 << 10
+	// A read that goes on from an earlier one starts with positions firstPositionEvery bytes apart, since its wake may bring only a few packets.
+	firstPositionEvery = 1 << 10
+	// A read sends up to maxAncestors under the reader's floor, of up to about ancestorBytes.
+	maxAncestors, ancestorBytes = 1024, 128 << 10
+)
+
+// plan is how far the answer to one request has come. It sends the wanted IDs that the log will not bring, and then the log.
+type plan struct {
+	log     Log
+	partial Partial
+	floor   uint64
+	// skip holds short hashes, in ascending order.
+	skip []uint32
+
+	// walk is nil once it has ended. What it has found joins first.
+	walk  *Walk
+	first []wire.ID
+	next  store.Cursor
+	// unmarked counts the bytes of the log since the last framePosition.
+	unmarked int
+	// spacing is after how many of those the next one follows.
+	spacing int
+	// atEnd is true if the last frame was a frameEnd.
+	atEnd bool
+}
+
+func newPlan(log Log, q *Request, start store.Cursor) *plan {
+	p := &plan{log: log, partial: q.Partial, floor: q.Floor, next: start, unmarked: positionEvery, spacing: positionEvery}
+	if q.After != (wire.ID{}) {
+		p.spacing = firstPositionEvery
+	}
+	p.skip = slices.Clone(q.Skip)
+	for _, id := range q.Recent {
+		p.skip = append(p.skip, ShortHash(id))
+	}
+	slices.Sort(p.skip)
+
+	var low, passed []wire.ID
+	for _, id := range ascending(q.Wanted) {
+		at, logged := log.Locate(id)
+		switch {
+		case id.Height < q.Floor:
+			low = append(low, id)
+		case !logged || at < start || !p.sends(id):
+			passed = append(passed, id)
+		}
+	}
+	p.first = withAncestors(log, low, q.Ancestors)
+	if len(q.Landmarks) == 0 {
+		p.first = append(p.first, passed...)
+		return p
+	}
+	p.walk = &Walk{Wanted: passed, Floor: q.Floor, Limit: maxPlanned, Load: log.Bundle}
+	p.walk.Omits = func(id wire.ID) bool { return !p.sends(id) && !among(passed, id) }
+	p.walk.Begin(passed, slices.Concat(q.Landmarks, q.Recent))
+	return p
+}
+
+// withAncestors returns ids and up to count of their ancestors, each after a bundle that cites it. Under its floor a
+// reader takes only what a parked bundle waits for, so these must go from the top down.
+func withAncestors(log Log, ids []wire.ID, count int) []wire.ID {
+	limit, bytes := len(ids)+count, 0
+	for i := 0; i < len(ids) && len(ids) < limit && bytes < ancestorBytes; i++ {
+		b := log.Bundle(ids[i])
+		if b == nil {
+			continue
+		}
+		bytes += len(b.Raw)
+		for _, parent := range b.Parents {
+			if bytes < ancestorBytes && !slices.Contains(ids, parent) {
+				ids = append(ids, parent)
+			}
+		}
+	}
+	return ids
+}
+
+// sends reports whether the reader is sent a record of the log.
+func (p *plan) sends(id wire.ID) bool {
+	_, skipped := slices.BinarySearch(p.skip, ShortHash(id))
+	return !skipped && id.Height >= p.floor
+}
+
+// fill returns the next frames, of about so many bytes. It returns none while the walk goes on, or the log has nothing new.
+func (p *plan) fill(bytes int) (c chunk) {
+	if p.walk != nil {
+		if !p.walk.Step() {
+			return c
+		}
+		p.first, p.walk = append(p.first, p.walk.Found...), nil
+	}
+	for ; len(p.first) > 0 && c.size < bytes; p.first = p.first[1:] {
+		if b := p.log.Bundle(p.first[0]); b != nil {
+			c.addBundle(b.ID, b.Raw, p.partial)
+		}
+	}
+	if c.size >= bytes {
+		return c
+	}
+	records, next, ended := p.log.Scan(p.next, bytes-c.size, p.sends)
+	c.reserve(records)
+	for _, r := range records {
+		c.addBundle(r.ID, r.Raw, p.partial)
+		if p.unmarked += len(r.Raw); p.unmarked >= p.spacing {
+			c.add(framePosition, wire.AppendID(nil, r.ID))
+			p.unmarked, p.spacing = 0, min(p.spacing*5/4, positionEvery)
+		}
+	}
+	if ended && (c.size > 0 || !p.atEnd) {
+		c.add(frameEnd, nil)
+	}
+	p.next, p.atEnd = next, ended
+	return c
+}

@@ -1,0 +1,386 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/net/transfer"
+)
+
+// CatchUpLag is the [Reader.Lag] from which a reader counts as catching up. A follower is behind for a moment with each new bundle.
+const CatchUpLag = 500 * time.Millisecond
+
+const (
+	// checkEvery is how often a reader that is behind looks whether its holder has stopped answering.
+	checkEvery = 250 * time.Millisecond
+	// A read that brings next to nothing counts as stalled after stall. It has grace to reach a useful rate.
+	stall, grace = 500 * time.Millisecond, 2 * time.Second
+	// A read that is replaced for the sake of a gap loses what is on its way. So after a read that brought nothing
+	// which it wanted, the next replacement waits for firstPause, and then for twice as long each time, up to longestPause.
+	firstPause, longestPause = 100 * time.Millisecond, 5 * time.Second
+	// The first read for a branch under the floor asks for firstAncestors, and each next one for ancestorGrowth times as many.
+	firstAncestors, ancestorGrowth = 3, 8
+)
+
+// Member is a channel as its reader sees it.
+type Member interface {
+	Lister
+	// Heads returns those of the log, in ascending order, and Latest yields the log's bundles, last first.
+	Heads() []wire.ID
+	Latest(yield func(wire.ID) bool)
+	// FetchFrom returns the height under which the member wants only what it names.
+	FetchFrom() uint64
+	Bundle(id wire.ID) *wire.Bundle
+	// Holds reports whether id is delivered or parked. Gaps returns what parked bundles wait for, in ascending order.
+	Holds(id wire.ID) bool
+	Gaps() []wire.ID
+	// Parked returns the IDs of the parked bundles from one height up to another, in ascending order.
+	Parked(from, below uint64) []wire.ID
+	// TakeBranch verifies bundles, delivers or parks them, and then calls done. If any IDs are named, it takes under
+	// FetchFrom only those, and what they wait for.
+	TakeBranch(from wire.Key, raws [][]byte, named []wire.ID, done func(now mono.Time))
+	// Partial returns the start of a long bundle, as SetPartial has last stored it. The caller owns the bytes.
+	Partial() (id wire.ID, start []byte)
+	SetPartial(id wire.ID, start []byte)
+}
+
+// Sessions is the part of a [session.Endpoint] that a reader needs.
+type Sessions interface {
+	Cancel(call *session.Call)
+	Failing(server session.Server) bool
+	Trip() time.Duration
+}
+
+// Config is all that a Reader takes from its node.
+type Config struct {
+	Self     wire.Key
+	Member   Member
+	Sessions Sessions
+	Intake   *Intake
+	// Positions may be nil for a node that stays awake.
+	Positions Positions
+	// Call sends a request to a holder. Either the sink gets the stream, or refused is called.
+	Call func(now mono.Time, to fleet.Keeper, request []byte, sink transfer.Sink, refused func(mono.Time, Refusal)) *session.Call
+	// Denied reports whether two keepers have said that they lack id.
+	Denied func(id wire.ID) bool
+	// Wake has the owner call Tick.
+	Wake func(now mono.Time)
+}
+
+// Reader gets one channel what its keepers have and it lacks. It has at most one read open.
+type Reader struct {
+	// Urgent is true while the app waits for the reader.
+	Urgent bool
+	// Interval, unless 0, has a follower read all that is new at that interval. That takes full packets, no parity and few
+	// commits, and so far less CPU than a standing read does.
+	Interval time.Duration
+
+	config  Config
+	keepers []*holder
+	helpers []*holder
+	read    *read // or nil
+	// followed, unless nil, is the keeper whose stream is to stay open. It is not opened before followAt.
+	followed *holder
+	followAt mono.Time
+
+	// queue holds the batches that wait. Taking is true while the member has one, of takingBytes.
+	queue       []*batch
+	taking      bool
+	takingBytes int
+
+	// wanted holds the last IDs that a request has named. No read is replaced before replaceAt.
+	wanted    []wire.ID
+	pause     time.Duration
+	replaceAt mono.Time
+	ancestors int
+	// lastGap is the height of the lowest gap under the log's top at the last request, or 0.
+	lastGap uint64
+	// logged is the last bundle of the log when the last read began.
+	logged wire.ID
+
+	// waits is true if some keeper has news and cannot be asked yet, and starved if that is because it is busy.
+	waits, starved bool
+	// failed is true if a keeper has stopped answering during a read, and no bytes have come since.
+	failed bool
+	// behindSince is when the reader last fell behind, or 0 while it is not.
+	behindSince mono.Time
+	// catchesUp is true while the intake counts it as behind.
+	catchesUp bool
+	due       mono.Time
+}
+
+// NewReader returns a reader that knows no holders.
+func NewReader(config Config) *Reader { return &Reader{config: config, due: mono.Never} }
+
+// Follow keeps a read open at a keeper whenever no other is needed, until Unfollow or Stop.
+func (r *Reader) Follow(now mono.Time, keeper fleet.Keeper) {
+	if h := r.keeper(keeper); h != r.followed {
+		r.followed = h
+		r.wake(now)
+	}
+}
+
+// Unfollow lets the present read stand, but opens no other for the sake of following.
+func (r *Reader) Unfollow() { r.followed = nil }
+
+// Source returns the holder that is being read, or the zero value.
+func (r *Reader) Source() fleet.Keeper {
+	if r.read == nil {
+		return fleet.Keeper{}
+	}
+	return r.read.holder.Keeper
+}
+
+// Pause ends the read. The next Tick opens another. The bundles that have arrived still go to the member.
+func (r *Reader) Pause() {
+	r.closeRead()
+	r.takeNext()
+	r.waits, r.starved, r.due = false, false, mono.Never
+	r.noteBehind(0, false)
+}
+
+// Stop is Pause, and forgets all holders.
+func (r *Reader) Stop() {
+	r.Pause()
+	r.keepers, r.helpers, r.followed, r.followAt, r.failed = nil, nil, nil, 0, false
+	r.wanted, r.pause, r.replaceAt, r.ancestors = nil, 0, 0, 0
+}
+
+// Close is Stop for a member that takes nothing more.
+func (r *Reader) Close() {
+	for _, b := range r.queue {
+		r.takingBytes += b.bytes
+	}
+	r.config.Intake.queued -= r.takingBytes
+	r.queue, r.takingBytes = nil, 0
+	r.Stop()
+}
+
+// Behind reports whether bundles are on their way, or wait for a keeper that is busy.
+func (r *Reader) Behind() bool {
+	return r.waits || r.Verifying() || r.read != nil && !r.read.atEnd
+}
+
+// Hopeful reports whether the reader is Behind, and has no reason to doubt that waiting will end that.
+func (r *Reader) Hopeful() bool { return r.Behind() && !r.failed }
+
+// Supplied reports whether the reader is Behind, and either has only just become so, or gets bytes at a useful rate.
+func (r *Reader) Supplied(now mono.Time) bool {
+	// The intake's meter is slow to rise, so a read that has yet to reach the end is also judged by itself.
+	sound := r.read != nil && !r.read.ended && !r.read.holder.helper && !r.Stalled(now)
+	return r.Behind() && !r.starved && (r.Lag(now) < grace || sound || r.config.Intake.flows(now))
+}
+
+// Verifying reports whether bundles have arrived that the member has yet to take.
+func (r *Reader) Verifying() bool { return r.taking || len(r.queue) > 0 }
+
+// Lag returns for how long the reader has been Behind without a break.
+func (r *Reader) Lag(now mono.Time) time.Duration {
+	if r.behindSince == 0 {
+		return 0
+	}
+	return now.Sub(r.behindSince)
+}
+
+// Stalled reports whether the keepers are busy and the reader knows no helper, or its node's reads have brought only a trickle.
+func (r *Reader) Stalled(now mono.Time) bool {
+	d, intake := r.read, r.config.Intake
+	if d == nil || d.atEnd || d.ended || d.holder.helper || intake.Room() == 0 {
+		return r.starved
+	}
+	flowing := now.Sub(d.openedAt) - 2*r.config.Sessions.Trip()
+	return flowing >= stall && float64(intake.total-d.totalBefore) < leastRate/2*flowing.Seconds()
+}
+
+// Passed reports whether the reads have gone past id. If the member still lacks it, waiting will not bring it.
+func (r *Reader) Passed(id wire.ID) bool {
+	d := r.read
+	if d == nil || d.holder.helper || d.ended {
+		return !r.Behind()
+	}
+	return id.Height < d.reached && (id.Height > d.top || d.holder.asked[id])
+}
+
+// Deadline returns when Tick is next due.
+func (r *Reader) Deadline() mono.Time { return r.due }
+
+func (r *Reader) wake(now mono.Time) {
+	r.due = min(r.due, now)
+	r.config.Wake(now)
+}
+
+// Tick opens, replaces or ends the read, as the member's log and the holders require.
+func (r *Reader) Tick(now mono.Time) {
+	r.takeNext()
+	r.due = mono.Never
+	if d := r.read; d != nil && (r.failing(d.holder) || d.holder.helper && now.Sub(d.heardAt) >= slowHelper && r.config.Intake.Room() > 0) {
+		r.failed = !d.holder.helper
+		r.closeRead()
+	}
+	if d := r.read; d != nil && d.ended && !d.once && r.Interval > 0 && r.followed != nil {
+		r.closeRead()
+		r.followAt = now.Add(r.Interval)
+	}
+	switch d := r.read; {
+	case d != nil && len(r.helpers) > 0 && r.Stalled(now):
+		r.open(now, r.takeHelper())
+	case d != nil && !d.holder.helper && (d.reached > 0 || d.ended) && r.replacesForGap(now):
+		r.open(now, d.holder)
+	case !r.Verifying() && (d == nil || d.atEnd && !d.once):
+		r.openNext(now)
+	}
+	if r.noteBehind(now, r.Behind()); r.Behind() {
+		r.due = min(r.due, now.Add(checkEvery))
+	}
+}
+
+func (r *Reader) noteBehind(now mono.Time, behind bool) {
+	if !behind {
+		r.behindSince = 0
+	} else if r.behindSince == 0 {
+		r.behindSince = now
+	}
+	catchesUp := behind && r.Lag(now) >= CatchUpLag
+	if catchesUp && !r.catchesUp {
+		r.config.Intake.behind++
+	} else if !catchesUp && r.catchesUp {
+		r.config.Intake.behind--
+	}
+	r.catchesUp = catchesUp
+}
+
+// replacesForGap reports whether the present read has begun too late. All that it brings would be parked.
+func (r *Reader) replacesForGap(now mono.Time) bool {
+	d := r.read
+	missed := func(id wire.ID) bool { return id.Height <= d.top && !d.holder.asked[id] && !r.config.Denied(id) }
+	return now >= r.replaceAt && !d.atEnd && slices.ContainsFunc(r.gaps(), missed)
+}
+
+// gaps returns the lowest IDs that parked bundles wait for, and that are not parked themselves.
+func (r *Reader) gaps() []wire.ID {
+	gaps := slices.DeleteFunc(slices.Clone(r.config.Member.Gaps()), r.config.Member.Holds)
+	return gaps[:min(len(gaps), maxWanted)]
+}
+
+// openNext is called when no bundle is on its way.
+func (r *Reader) openNext(now mono.Time) {
+	r.forgetTriesAfterProgress(now)
+	next, waits, busy := r.choose(now, r.gaps())
+	if h := r.followed; h != nil && h.busy && now < h.restUntil { // it has found the member far behind
+		waits, busy, r.due = true, true, min(r.due, h.restUntil)
+	}
+	if next == nil && busy && len(r.helpers) > 0 {
+		next = r.takeHelper()
+	}
+	r.waits, r.starved = next == nil && waits, next == nil && busy
+	if h := r.followed; next == nil && !waits && h != nil && (r.read == nil || r.read.holder != h) {
+		if readyAt := max(r.followAt, h.restUntil); now < readyAt {
+			r.due, r.waits = min(r.due, readyAt), r.Interval > 0 && !h.dismissed
+		} else if !r.failing(h) {
+			next = h
+		}
+	}
+	if next != nil {
+		r.open(now, next)
+	}
+}
+
+// forgetTriesAfterProgress lets the keepers be asked again if the last read has added to the log. A bundle that the read
+// brought may have been dropped for want of room to park it, or lain beyond the part of a branch that one read sends.
+func (r *Reader) forgetTriesAfterProgress(now mono.Time) {
+	latest := r.latest()
+	if latest == r.logged || r.pause > 0 && now < r.replaceAt {
+		return
+	}
+	r.logged = latest
+	for _, h := range r.keepers {
+		for id := range h.asked {
+			if !r.config.Denied(id) {
+				delete(h.asked, id)
+			}
+		}
+	}
+}
+
+func (r *Reader) latest() wire.ID {
+	for id := range r.config.Member.Latest {
+		return id
+	}
+	return wire.ID{}
+}
+
+// open replaces the present read.
+func (r *Reader) open(now mono.Time, h *holder) {
+	m, gaps := r.config.Member, r.gaps()
+	wanted := r.wantsOf(h, gaps)
+	r.closeRead()
+	gaps = slices.DeleteFunc(gaps, func(id wire.ID) bool { return !among(wanted, id) })
+	q := r.requestFor(h, gaps)
+	q.Wanted, q.Once = wanted, r.Interval > 0
+	d := &read{reader: r, holder: h, top: m.Top(), once: q.Once, heardAt: now, openedAt: now, totalBefore: r.config.Intake.total}
+	d.atEnd = len(wanted) == 0 && !h.helper && !q.Once // it only follows, and nothing is known to be on its way
+	if len(gaps) > 0 && gaps[0].Height < q.Floor {
+		r.ancestors = min(max(firstAncestors, r.ancestors*ancestorGrowth), maxAncestors)
+		q.Ancestors, d.low = r.ancestors, wanted
+	}
+	r.noteRequest(now, h, wanted)
+	r.read = d
+	d.call = r.config.Call(now, h.Keeper, q.Append(nil), d, func(now mono.Time, why Refusal) { r.refused(now, d, why) })
+}
+
+// requestFor returns the position for a read. A gap under the top of the log shows that the last read began too late. A reader
+// of packed bundles then moves its position back, unless that has just led to a lower gap. Any other request has landmarks for a walk.
+func (r *Reader) requestFor(h *holder, gaps []wire.ID) Request {
+	m := r.config.Member
+	at := slices.IndexFunc(gaps, func(id wire.ID) bool { return id.Height >= m.FetchFrom() })
+	missed := at >= 0 && gaps[at].Height <= m.Top()
+	descends := missed && gaps[at].Height < r.lastGap
+	if r.lastGap = 0; missed {
+		r.lastGap = gaps[at].Height
+	}
+	if missed && !descends && r.readsPacked() {
+		return r.position(rewind)
+	}
+	q := r.position(0)
+	if m.Holds(h.after) {
+		q.After = h.after
+	}
+	if missed {
+		q.Landmarks = ascending(slices.Concat(Landmarks(m, gaps[at].Height), m.Heads()))
+		q.Landmarks = q.Landmarks[:min(len(q.Landmarks), maxLandmarks)]
+	}
+	return q
+}
+
+func (r *Reader) noteRequest(now mono.Time, h *holder, wanted []wire.ID) {
+	if r.logged = r.latest(); len(wanted) > 0 {
+		r.pause = min(max(firstPause, 2*r.pause), longestPause)
+		if len(r.wanted) == 0 || slices.ContainsFunc(r.wanted, r.config.Member.Holds) {
+			r.pause = 0
+		}
+		r.wanted, r.replaceAt = wanted, now.Add(r.pause)
+	}
+	if h.busy = false; h.asked == nil {
+		h.asked = map[wire.ID]bool{}
+	}
+	for _, id := range wanted {
+		h.asked[id] = true
+	}
+}
+
+// closeRead ends the present read, if there is one. Unless that has got to its end, its holder may be asked for the same again.
+func (r *Reader) closeRead() {
+	d := r.read
+	if d == nil {
+		return
+	}
+	r.config.Sessions.Cancel(d.call)
+	d.storePartial()
+	if r.read = nil; !d.ended && !d.atEnd {
+		d.holder.asked = nil
+	}
+}

@@ -1,0 +1,112 @@
+package feed
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// The bounds of the lists in a request.
+const (
+	maxRecent, maxSkipped   = 128, 1024
+	maxWanted, maxLandmarks = 256, 256
+)
+
+const flagOnce = 1
+
+// Request is a reader's position, and what else it wants. A server ignores fields that follow those that it knows.
+type Request struct {
+	// Recent holds the last bundles that the reader has logged, and its highest heads, but none of its own messages.
+	Recent []wire.ID
+	// Top is the greatest height in the reader's log, so it lacks all that is higher.
+	Top uint64
+	// Floor is the height under which the reader wants only what it names.
+	Floor uint64
+	// After, unless zero, is the last bundle of an earlier read from this server. The reader has all up to there, but for Wanted.
+	After wire.ID
+	// Skip holds the short hashes of further bundles that the reader has, such as its own, the parked ones and some earlier ones. A bundle
+	// that matches by chance shows as a gap, and is then named in Wanted.
+	Skip []uint32
+	// Wanted holds IDs that the reader knows it lacks, in ascending order.
+	Wanted []wire.ID
+	// Landmarks holds bundles that the reader has, with their ancestors. If there are any, the server also sends the lacking
+	// ancestors of what is wanted.
+	Landmarks []wire.ID
+	// Ancestors is how many to send of the wanted IDs under Floor. The reader has no landmarks there.
+	Ancestors int
+	// Once is true if the stream is to end with the log, and not to stand.
+	Once bool
+	// Partial describes the start of a long bundle that the reader has.
+	Partial Partial
+}
+
+// Partial is the start of a bundle. Holders may store a bundle in different forms, so Sum shows whether the bytes are the server's.
+type Partial struct {
+	ID     wire.ID
+	Length int
+	Sum    uint32
+}
+
+func partialOf(id wire.ID, start []byte) Partial {
+	return Partial{id, len(start), crc32.ChecksumIEEE(start)}
+}
+
+// offsetIn returns how many bytes of a bundle need not be sent.
+func (p Partial) offsetIn(id wire.ID, raw []byte) int {
+	if p.ID != id || p.Length >= len(raw) || p != partialOf(id, raw[:p.Length]) {
+		return 0
+	}
+	return p.Length
+}
+
+// ShortHash returns the entry for an ID in [Request.Skip].
+func ShortHash(id wire.ID) uint32 { return uint32(id.Prefix()) }
+
+// Append appends the request's bytes.
+func (q *Request) Append(b []byte) []byte {
+	b = wire.AppendIDs(b, q.Recent)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, q.Top), q.Floor)
+	b = binary.AppendUvarint(appendOptional(b, q.After), uint64(len(q.Skip)))
+	for _, hash := range q.Skip {
+		b = binary.BigEndian.AppendUint32(b, hash)
+	}
+	b = wire.AppendIDs(wire.AppendIDs(b, q.Wanted), q.Landmarks)
+	var flags uint64
+	if q.Once {
+		flags = flagOnce
+	}
+	b = appendOptional(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Ancestors)), flags), q.Partial.ID)
+	if q.Partial.ID != (wire.ID{}) {
+		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, uint64(q.Partial.Length)), q.Partial.Sum)
+	}
+	return b
+}
+
+// ReadRequest is the inverse of [Request.Append]. The caller checks r.Err.
+func ReadRequest(r *wire.Reader) Request {
+	q := Request{Recent: r.IDs(nil, maxRecent), Top: r.Height(), Floor: r.Height(), After: readOptional(r)}
+	for range r.Count(maxSkipped) {
+		q.Skip = append(q.Skip, r.Uint32())
+	}
+	q.Wanted, q.Landmarks = r.IDs(nil, maxWanted), r.IDs(nil, maxLandmarks)
+	q.Ancestors, q.Once, q.Partial.ID = r.Count(maxAncestors), r.Uvarint()&flagOnce != 0, readOptional(r)
+	if q.Partial.ID != (wire.ID{}) {
+		q.Partial.Length, q.Partial.Sum = r.Count(wire.MaxBundle), r.Uint32()
+	}
+	return q
+}
+
+func appendOptional(b []byte, id wire.ID) []byte {
+	if id == (wire.ID{}) {
+		return wire.AppendIDs(b, nil)
+	}
+	return wire.AppendIDs(b, []wire.ID{id})
+}
+
+func readOptional(r *wire.Reader) wire.ID {
+	if ids := r.IDs(nil, 1); len(ids) == 1 {
+		return ids[0]
+	}
+	return wire.ID{}
+}

@@ -1,0 +1,192 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/store"
+)
+
+const (
+	// The first chunk of a stream has about firstChunk bytes. Each next one is twice as large, up to largestChunk, so a
+	// reader on a thin line holds little of the server's memory.
+	firstChunk, largestChunk = 16 << 10, 256 << 10
+	// A busy server still answers a read of up to shortRead bytes, so that quiet channels do not notice a busy one.
+	shortRead = 128 << 10
+	// After its first step, the oldest walk goes on every stepEvery. That leaves most of a keeper's time to its deposits.
+	stepEvery = 10 * time.Millisecond
+)
+
+// Host is the node that a [Server] works for.
+type Host interface {
+	// Refusal returns nil if a key may read the channel at this moment. Otherwise it returns the answer that ends its read.
+	Refusal(reader wire.Key) []byte
+	// Busy returns the answer to a request that the node cannot afford, or nil if it must serve that one all the same.
+	Busy(request session.Request) []byte
+	// Swamped reports whether the node is too short of CPU to begin a long read.
+	Swamped(now mono.Time) bool
+	// Erasures changes whenever texts may have been erased from the log.
+	Erasures() uint64
+	// Touch has the owner look at the server's Deadline.
+	Touch()
+}
+
+// Server answers the reads of one channel.
+type Server struct {
+	log  Log
+	host Host
+	// stands is true if a stream stays open at the end of the log.
+	stands bool
+
+	streams []*stream
+	// closed counts the streams that have ended and are still in that list.
+	closed   int
+	erasures uint64
+	// No walk goes on before stepAt.
+	due, stepAt mono.Time
+}
+
+// stream is the server's side of one read. Only its source belongs to the session.
+type stream struct {
+	server  *Server
+	request session.Request
+	source  *source
+	// plan is nil once the stream has ended.
+	plan *plan
+	// hungry is true while the source waits for a chunk, which is to have about chunkSize bytes.
+	hungry    bool
+	chunkSize int
+	// follows is true once it has been at the end of the log, until it has fallen far behind again.
+	follows bool
+}
+
+// NewServer returns a server with no streams. If stands is true, its streams go on with each new record of the log.
+func NewServer(log Log, host Host, stands bool) *Server {
+	return &Server{log: log, host: host, stands: stands, erasures: host.Erasures(), due: mono.Never}
+}
+
+// Serve answers a request of a member with a stream, or says that the node is busy.
+func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
+	s.DropErased()
+	start := findStart(s.log, q)
+	busy := s.busyAnswer(request, start)
+	if busy != nil && s.host.Swamped(now) {
+		request.Answer(busy)
+		return
+	}
+	request.Body = nil
+	st := &stream{server: s, request: request, plan: newPlan(s.log, q, start), chunkSize: firstChunk}
+	st.source = &source{owner: st, request: request, stands: s.stands && !q.Once}
+	s.streams = append(s.streams, st)
+	if busy != nil { // nothing is read until the endpoint has admitted it
+		st.source.open(now, busy)
+		return
+	}
+	st.source.asked, st.hungry = true, true
+	st.source.open(now, nil)
+	st.supply(now)
+}
+
+// busyAnswer returns the answer for a read from a cursor that the node cannot afford, or nil if it serves that in any case.
+func (s *Server) busyAnswer(request session.Request, from store.Cursor) []byte {
+	if s.log.BytesFrom(from) <= shortRead {
+		return nil
+	}
+	return s.host.Busy(request)
+}
+
+// Streams returns how many reads are open.
+func (s *Server) Streams() int { return len(s.streams) - s.closed }
+
+// Deadline returns when Tick is next due.
+func (s *Server) Deadline() mono.Time { return s.due }
+
+// Tick sends what is new in the log to the streams that wait for it, and ends those that may not go on. It must also
+// follow each commit.
+func (s *Server) Tick(now mono.Time) {
+	s.due = mono.Never
+	s.DropErased()
+	steps := now >= s.stepAt
+	for _, st := range slices.Clone(s.streams) {
+		switch {
+		case st.plan == nil || st.plan.walk == nil:
+			st.supply(now)
+		case steps && st.hungry:
+			steps, s.stepAt = false, now.Add(stepEvery)
+			st.supply(now)
+		default:
+			s.due = max(s.stepAt, now.Add(time.Millisecond))
+		}
+	}
+}
+
+// Close ends all streams with an answer.
+func (s *Server) Close(answer []byte) {
+	for _, st := range slices.Clone(s.streams) {
+		st.abort(answer)
+	}
+}
+
+// DropErased ends the streams whose chunks may hold a text that has been erased since. Their readers ask again.
+// It must follow any change of [Host.Erasures].
+func (s *Server) DropErased() {
+	if erasures := s.host.Erasures(); erasures != s.erasures {
+		s.erasures = erasures
+		s.Close(nil)
+	}
+}
+
+// supply hands the source its next chunk, if it waits for one.
+func (st *stream) supply(now mono.Time) {
+	s := st.server
+	if st.plan == nil {
+		return
+	}
+	if refusal := s.host.Refusal(st.request.From()); refusal != nil {
+		st.abort(refusal)
+		return
+	}
+	if !st.hungry {
+		return
+	}
+	c := st.plan.fill(st.chunkSize)
+	if c.size == 0 {
+		if !st.plan.atEnd {
+			s.due = min(s.due, now.Add(stepEvery))
+			s.host.Touch()
+		}
+		return
+	}
+	if c.size >= st.chunkSize {
+		st.chunkSize = min(2*st.chunkSize, largestChunk)
+	}
+	// A follower that has fallen behind is admitted anew. A busy server could otherwise keep it behind for ever.
+	var busy []byte
+	if st.follows && !st.plan.atEnd {
+		busy = s.busyAnswer(st.request, st.plan.next)
+	}
+	st.hungry, st.follows = false, st.plan.atEnd || st.follows && busy == nil
+	st.source.add(now, c.finish(), st.plan.atEnd, busy)
+}
+
+func (st *stream) abort(answer []byte) {
+	if st.plan != nil {
+		st.end()
+		st.request.Answer(answer)
+	}
+}
+
+// end forgets the stream. The list is tidied only now and then, since thousands may end at once.
+func (st *stream) end() {
+	if st.plan == nil {
+		return
+	}
+	s := st.server
+	st.plan = nil
+	if s.closed++; s.closed > len(s.streams)/2 {
+		s.streams, s.closed = slices.DeleteFunc(s.streams, func(other *stream) bool { return other.plan == nil }), 0
+	}
+}

@@ -1,0 +1,39 @@
+package hosted
+
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/policy"
+)
+
+// Repost has the channel's answer on the board replaced. The channel may be nil.
+func (c *Channel) Repost() {
+	if c != nil && c.poster != nil {
+		c.poster.Touch()
+	}
+}
+
+// AuditBoard is [visit.Poster.Audit].
+func (c *Channel) AuditBoard(now mono.Time, wall time.Time, visitor wire.Key) error {
+	if c.poster == nil {
+		return nil
+	}
+	return c.poster.Audit(now, wall, visitor)
+}
+
+func (s shelf) ServingView() fleet.View {
+	view, refusal := s.View()
+	if refusal != 0 || s.config.Guard.BarsFleet() {
+		return fleet.View{}
+	}
+	return view
+}
+
+func (s shelf) Restless() bool {
+	return len(s.Peers()) > 0 || s.Busy() || len(s.offers)+len(s.unkept)+len(s.Unlogged()) > 0 || len(s.Sought(1)) > 0 || s.Trip() > streamMemory/streamCommits
+}
+
+func (s shelf) Roles() *policy.State { return s.config.Guard.Roles() }

@@ -1,0 +1,106 @@
+package wakes
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// crowdAuthors is how many phones of a crowd write. It exceeds a keeper's cache of unpacked keys.
+const crowdAuthors = 1024
+
+// PrepareSends connects authors to the first so many keepers, and returns what has them send. A message ends once two keepers
+// have it on disk under one view, or the first if only that is asked.
+func (c *Crowd) PrepareSends(rate int, duration time.Duration, keepers int) func() Outcome {
+	s, asked := newSchedule(rate, duration), c.list.Keepers[:keepers]
+	authors := make([]*crowdPhone, min(crowdAuthors, len(s.took)))
+	var connected sync.WaitGroup
+	c.eachSocket(len(authors), func(i int) {
+		a := c.newPhone(i)
+		authors[i], a.socket.awake[a] = a, true
+		for _, k := range asked {
+			connected.Add(1)
+			call := visit.LookCall(c.channels[0].link, a.public(), k, func(fleet.View, []wire.ID, fleet.Refusal) { connected.Done() })
+			call.Early = 0 // so that its address is proved
+			a.Call(a.now(), call)
+		}
+	})
+	connected.Wait()
+	return func() Outcome {
+		outcome := s.run(func(i int) {
+			m := &message{author: authors[i%len(authors)], channel: &c.channels[pickWithinPeak(len(c.channels), rate)], keepers: asked, kept: func() { s.end(i) }}
+			m.send()
+		})
+		c.eachSocket(len(authors), func(i int) { authors[i].sleep() })
+		return outcome
+	}
+}
+
+// pickWithinPeak is Pick, except that at a total rate no channel gets much over the 300 messages a second that Skein is built for.
+// What the busiest would get beyond that is drawn again, which raises the others' shares by up to a fifth.
+func pickWithinPeak(channels, rate int) int {
+	const peak = 250
+	for {
+		channel := Pick(channels)
+		share := math.Log(float64(channel+2)/float64(channel+1)) / math.Log(float64(channels+1))
+		if rand.Float64()*share*float64(rate) < peak { //nolint:gosec // it is only load
+			return channel
+		}
+	}
+}
+
+type message struct {
+	author  *crowdPhone
+	channel *channel
+	keepers []fleet.Keeper
+	deps    []wire.ID
+	bundle  *wire.Bundle
+	// views holds those of the receipts. Kept is nil once it has been called.
+	views    [fleet.Seats]fleet.View
+	kept     func()
+	backoffs [fleet.Seats]backoff
+}
+
+func (m *message) send() {
+	a := m.author
+	m.deps = m.channel.newestHeads()
+	m.bundle = wire.NewSolo(m.channel.id, a.key, wire.Nonce{1}, m.deps, Payload())
+	a.socket.with(func() {
+		for seat := range m.keepers {
+			m.deposit(seat)
+		}
+	})
+}
+
+func (m *message) deposit(seat int) {
+	a := m.author
+	call := visit.DepositCall(m.channel.link, a.public(), m.keepers[seat], m.bundle, func(view fleet.View, had bool, _ fleet.Refusal) {
+		if receipted := &m.channel.receipted[seat]; had && receipted.Load() < m.bundle.ID.Height {
+			receipted.Store(m.bundle.ID.Height)
+		}
+		switch counts := had && view != (fleet.View{}); {
+		case m.kept == nil:
+		case counts && (len(m.keepers) == 1 || slices.Contains(m.views[:], view)):
+			m.channel.advance(m.deps, m.bundle.ID)
+			m.kept()
+			m.kept = nil
+		case counts:
+			m.views[seat] = view
+		default:
+			m.backoffs[seat].retry(a.socket, func() {
+				if m.kept != nil && a.socket.awake[a] {
+					m.deposit(seat)
+				}
+			})
+		}
+	})
+	call.Prompt = true
+	a.Call(a.now(), call)
+	a.Flush(a.now())
+}
