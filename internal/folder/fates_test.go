@@ -31,7 +31,7 @@ var fates = map[string]string{
 	"Branch": "D", "Device": "D", "EarlierScopes": "D", "KeyOnlyBefore": "D", "Line": "D", "Unstamped": "D",
 	"UnsureUntil": "D",
 	// These describe the log, or what goes on while it is a member.
-	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Named": "L", "Fleet.Packed": "L",
+	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Packed": "L",
 	"Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
 	"JoinedAt": "L", "JoinedUptime": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
 	"Ousted": "L", "Pushed": "L", "Reading": "L", "Returns": "L",

@@ -43,5 +43,5 @@ The fix gives each wake more round trips. It does not make the wakes add up, and
 | 91740029 | The messages have expired at the keepers, so the phone must borrow them from another phone. That takes a look, a fetch that comes back empty, and two calls about the loan, all in one wake. 4 of its 80 calls about loans were answered. |
 | 91740246 | Six phones are still joining, five of them from now. Learning the fleet takes a link, two frames, a handshake and a call. Choosing a start takes a link, the heads of three neighbours and the download of a cut. Nothing of either is stored before it ends. This has nothing to do with fetching. |
 
-Seeds 91740029 and 91740246 [have been fixed since](newcomers-wakes-never-add-up.md), and had further causes.
+Seeds 91740029 and 91740246 [have further causes](newcomers-wakes-never-add-up.md), and are still open.
 `TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels` has the other two.

@@ -1,4 +1,6 @@
-# A newcomer's short wakes never added up
+# A newcomer's short wakes never add up (open)
+
+The fixes below are not in the product. They are in [a patch](../unlanded/newcomers.patch), which fails two other pinned seeds: see [why it was taken out](#why-it-was-taken-out).
 
 - **Found by** seeds 91740246 and 91740029 of `skein-lab fuzz --brief --tunnels`. All figures are simulated.
 - **How it showed.** Phones behind a tunnel, with a round trip of up to 380 ms, heavy loss and wakes of 2 to 4 s, still lacked messages after 40 minutes. Most wakes were cold starts.
@@ -43,3 +45,16 @@ Each of these tests was seen to fail with its fix taken out: `TestKeepersGiveASt
 
 A start from keepers brings up to 4 s of messages from before the join. If the fleet was attached after the join, its keepers vouch for nothing, and the newcomer fetches the history although a neighbour might have spared it that.
 A keeper's first word on each link is about 120 bytes longer. With a dead fleet, three of four wakes with a slow tunnel link later than before; that was not measured.
+
+## Why it was taken out
+
+With the four fixes, seeds 50084 and 56001683 of `fuzz --brief` end with 811 and 409 deliveries lacking. Without them they settle after 1,968 and 1,286 s. Both seeds are known to be sensitive to timing.
+
+| Variant | 50084 | 56001683 | 91740246 | 91740029 |
+| --- | --- | --- | --- | --- |
+| All four fixes | Fails | Fails | Passes | Passes |
+| Without fix 3 | No loss, but unsettled at the limit | Passes | Fails | Fails |
+| Without the storing of fix 2 | No loss, but unsettled at the limit | Passes | Fails | Passes |
+| Fix 3 only in a tunnel | No loss, but unsettled at the limit | Passes | Passes | Passes |
+
+The last variant passes, but only just, and we have not traced why. One suspect is that a newcomer whose visit never catches up, because its keepers have trimmed the history, now never links to end its join.

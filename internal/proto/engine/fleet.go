@@ -71,7 +71,6 @@ func (s *services) UseFleet(list *fleet.List) {
 // tellFleet has the neighbours told that may lack the list.
 func (c *Channel) tellFleet() {
 	if c.Fleet() != nil && len(c.peers()) > 0 {
-		c.herald.Keeper = c.node.keeper != nil
 		c.herald.Tell(c.now())
 		c.touch()
 	}

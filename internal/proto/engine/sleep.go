@@ -107,7 +107,6 @@ func (n *Node) lostTouch(now mono.Time) {
 
 func (c *Channel) lostTouch(now mono.Time) {
 	if c.syncer.LostTouch(now); c.visitor != nil && c.Awake() {
-		c.revisitInTunnel(now)
 		c.visitor.LostTouch(now)
 		c.planner.Reset(now)
 	}

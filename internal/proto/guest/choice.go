@@ -30,7 +30,6 @@ func (g *Guest) LoadList() {
 		g.ReviewList()
 		g.bidFormerFleets()
 	}
-	g.recalls = stored.Named != nil
 }
 
 // ReviewList follows a change of the records. If damage has taken all those about the fleet, the keepers bring them back.
@@ -79,10 +78,7 @@ func (g *Guest) learn(list *fleet.List) {
 		}
 		g.FleetReplaced()
 	}
-	g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.List, s.Fleet.Named = list.Raw, nil })
-	if g.list == nil {
-		g.starting.notBefore = g.member.Now().Add(linksFirst)
-	}
+	g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.List = list.Raw })
 	if g.list = list; g.member.Visitor() != nil {
 		g.fleetInUse()
 		g.member.UseFleet(list)
@@ -95,7 +91,6 @@ func (g *Guest) Hear(named frame.Fleet) {
 	if len(named.Keepers) == 0 || !g.prefers(visit.Edition{Fleet: named.Key, Number: named.Number}, named.Keepers) {
 		return
 	}
-	g.storeNamed(folder.NamedFleet{Key: named.Key, Number: named.Number, Keepers: named.Keepers})
 	sessions := g.member.Calls().Sessions
 	if slices.ContainsFunc(g.listing, func(call *session.Call) bool { return !sessions.Failing(call.To) }) {
 		return
@@ -110,35 +105,7 @@ func (g *Guest) Hear(named frame.Fleet) {
 	}
 }
 
-// storeNamed stores what a neighbour has named, if the member has no list at all. A short wake may end before the list has
-// come, and the next run can then call the keepers without waiting for a link.
-func (g *Guest) storeNamed(named folder.NamedFleet) {
-	stored := g.config.Settings.Fleet.Named
-	known := stored != nil && stored.Key == named.Key && stored.Number == named.Number && slices.Equal(stored.Keepers, named.Keepers)
-	if g.list == nil && !known {
-		g.config.Writer.Amend(func(s *folder.Settings) { s.Fleet.Named = &named })
-	}
-}
-
-func (g *Guest) recallDeadline() mono.Time {
-	if g.recalls && g.member.Awake() {
-		return g.member.Now()
-	}
-	return mono.Never
-}
-
-// tickRecall calls the keepers that were named in an earlier run, once the channel may use the network.
-func (g *Guest) tickRecall() {
-	if !g.recalls || !g.member.Awake() {
-		return
-	}
-	g.recalls = false
-	if named := g.config.Settings.Fleet.Named; named != nil {
-		g.Hear(frame.Fleet{Key: named.Key, Number: named.Number, Keepers: named.Keepers})
-	}
-}
-
-// FetchesList reports whether calls for a list are under way.
+// FetchesList reports whether they are.
 func (g *Guest) FetchesList() bool { return len(g.listing) > 0 }
 
 func (g *Guest) stopListing() {

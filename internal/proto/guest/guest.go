@@ -1,5 +1,5 @@
 // Package guest is what a member has to settle with its channel's keepers, besides the visits that bring it messages:
-// which fleet's list it goes by (choice.go), having the channel kept (attach.go), its subscription (subscription.go, farewells.go), a start from now (start.go), how far its own
+// which fleet's list it goes by (choice.go), having the channel kept (attach.go), its subscription (subscription.go, farewells.go), how far its own
 // messages are kept (kept.go), and the records that it owes them or its neighbours (owed.go). Package visit makes the calls.
 package guest
 
@@ -30,7 +30,6 @@ var (
 
 // Member is what a Guest needs of its channel.
 type Member interface {
-	Newcomer
 	// Now returns the time of the input that is being handled.
 	Now() mono.Time
 	Wall() time.Time
@@ -85,9 +84,6 @@ type Guest struct {
 	kept         kept
 	notice       notice
 	asking       asking
-	starting     starting
-	// recalls is true until it has called the keepers that a neighbour named in an earlier run.
-	recalls bool
 	// pressing is what the records' exchange was last told. At settlesAt, unless that is 0, one holder of the owed records is enough.
 	pressing  bool
 	settlesAt mono.Time
@@ -124,7 +120,7 @@ func (g *Guest) Deadline() mono.Time {
 	if g.mustEnd() {
 		return g.member.Now()
 	}
-	due := min(g.owedDeadline(), g.noticeDeadline(), g.askingDeadline(), g.startDeadline(), g.recallDeadline())
+	due := min(g.owedDeadline(), g.noticeDeadline(), g.askingDeadline())
 	if g.member.Visitor() != nil { // the other two are ticked only then
 		due = min(due, g.subscriptionDeadline(), g.storeKeptAt())
 	}
@@ -146,8 +142,6 @@ func (g *Guest) TickErrands() {
 	g.tickOwed()
 	g.tickNotice()
 	g.tickAsking()
-	g.tickRecall()
-	g.tickStart()
 }
 
 // FleetReplaced forgets what the last fleet has kept, and has the next one given the subscription.
@@ -164,7 +158,6 @@ func (g *Guest) Close() {
 	g.closed = true
 	g.stopNotice()
 	g.stopAsking()
-	g.stopStarting()
 	if g.stopListing(); g.member.Visitor() != nil {
 		g.member.Visitor().Sleep(g.member.Now())
 	}

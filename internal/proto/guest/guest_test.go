@@ -18,7 +18,6 @@ type member struct {
 
 func (m member) Now() mono.Time                 { return 0 }
 func (m member) Awake() bool                    { return true }
-func (m member) ChoosingStart() bool            { return false }
 func (m member) Visitor() *visit.Visitor        { return &visit.Visitor{} }
 func (m member) Bundle(id wire.ID) *wire.Bundle { return m.held.Find(id) }
 

@@ -117,16 +117,6 @@ func (s *Shelf) Serve(now mono.Time, out pace.Sender, to *mesh.Peer, ask frame.A
 	out.Send(now, to, terms(frame.KindCutPage, pace.History, ask.Page), page.Append(nil))
 }
 
-// Whole returns all the pages of the edition that fits a request, or nil.
-func (s *Shelf) Whole(now mono.Time, ask frame.AskCut, upTo uint64) []byte {
-	e := s.find(now, ask, upTo)
-	if e == nil {
-		return nil
-	}
-	e.usedAt = now
-	return e.data
-}
-
 func terms(kind frame.Kind, class pace.Class, page int) pace.Terms {
 	return pace.Terms{Class: class, Life: patience, Key: pace.Key(kind, uint64(page))}
 }

@@ -46,7 +46,7 @@ type start struct {
 // ChooseStart fetches the cut for a member that joins from now, once its neighbours have said how far they are.
 // It asks the oldest link first.
 func (h *History) ChooseStart(now mono.Time) {
-	if !h.member.ChoosingStart() || h.download != nil || h.justChose(now) {
+	if !h.member.ChoosingStart() || h.download != nil || h.chosenAt != 0 && now.Sub(h.chosenAt) < startRetry {
 		return
 	}
 	tops, empty := h.member.Tops()
@@ -67,14 +67,6 @@ func (h *History) ChooseStart(now mono.Time) {
 		h.fetchStart(now, peers)
 	}
 }
-
-// justChose reports whether a start is probably on its way to the disk.
-func (h *History) justChose(now mono.Time) bool {
-	return h.chosenAt != 0 && now.Sub(h.chosenAt) < startRetry
-}
-
-// blank reports whether the source of a newcomer's cut vouches for no history.
-func (p Past) blank() bool { return len(p.Recent) == 0 && p.Cut.Top() == 0 }
 
 func undated(p *mesh.Peer) bool { return !p.Dialect().Has(link.DatedCuts) }
 
@@ -129,7 +121,7 @@ func (h *History) fetchedStart(now mono.Time, past *Past, doubtedFrom uint64) {
 	switch {
 	case past == nil:
 		h.failures, h.startAt, h.StartFailed = h.failures+1, now, true
-	case past.blank():
+	case len(past.Recent) == 0 && past.Cut.Top() == 0:
 		h.blanks, h.startAt = h.blanks+1, now
 	default:
 		for _, id := range past.Recent {
@@ -153,41 +145,6 @@ func (h *History) startFrom(now mono.Time, past *Past) {
 	h.chosenAt, h.startAt = now, now.Add(startRetry)
 }
 
-// StartFromKeepers chooses the start from the cuts of two keepers, whose logs have both reached a height. It takes the first
-// cut that vouches for something. If neither does, the member skips nothing. It does nothing if a neighbour has been quicker.
-func (h *History) StartFromKeepers(now mono.Time, cuts [][]byte, reached uint64) {
-	if !h.member.ChoosingStart() || h.justChose(now) {
-		return
-	}
-	if h.download != nil && h.download.kind == frame.CutAtMeeting {
-		h.download = nil
-	}
-	h.ceiling = min(reached, wire.MaxHeight/4)
-	for _, data := range cuts {
-		past, err := parsePast(data)
-		if err == nil && !past.blank() {
-			h.startFrom(now, &past)
-			return
-		}
-	}
-	h.startFrom(now, &Past{})
-}
-
-// CutAsOf returns a keeper's encoded cut for a newcomer that joined so long ago. It returns nil if the log cannot be read, or if
-// the keeper has only just built another cut.
-func (h *History) CutAsOf(now mono.Time, ago time.Duration) []byte {
-	ask := frame.AskCut{Kind: frame.CutAtMeeting}
-	end, known, err := h.member.EndAsOf(ago, h.member.End())
-	upTo := end.Index + 1
-	if !known {
-		upTo = 0
-	}
-	if err != nil || h.stockCut(now, ask, end, known, upTo) != nil {
-		return nil
-	}
-	return h.shelf.Whole(now, ask, upTo)
-}
-
 // serveCut answers a request for a page. A newcomer is owed all that came after it joined or linked, so its cut ends there.
 func (h *History) serveCut(now mono.Time, to *mesh.Peer, ask frame.AskCut) {
 	met, upTo := h.neighbours.At(to), h.member.Forgotten()
@@ -205,25 +162,16 @@ func (h *History) serveCut(now mono.Time, to *mesh.Peer, ask frame.AskCut) {
 			upTo = 0
 		}
 	}
-	if err == nil {
-		err = h.stockCut(now, ask, end, known, upTo)
+	if err == nil && h.shelf.Lacks(now, ask, upTo) {
+		var past Past
+		if known {
+			past, err = h.member.Past(ask.Kind, end)
+		}
+		if err == nil {
+			h.shelf.Stock(now, ask.Kind, upTo, past)
+		}
 	}
 	if err == nil { // otherwise the asker turns to another neighbour
 		h.shelf.Serve(now, h.out, to, ask, upTo)
 	}
-}
-
-// stockCut builds the cut up to a position, unless the shelf has one that fits. Unless known is true, the cut is blank.
-func (h *History) stockCut(now mono.Time, ask frame.AskCut, end store.Position, known bool, upTo uint64) (err error) {
-	if !h.shelf.Lacks(now, ask, upTo) {
-		return nil
-	}
-	var past Past
-	if known {
-		past, err = h.member.Past(ask.Kind, end)
-	}
-	if err == nil {
-		h.shelf.Stock(now, ask.Kind, upTo, past)
-	}
-	return err
 }

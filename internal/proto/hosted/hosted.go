@@ -40,7 +40,6 @@ type Seats interface {
 // Member is the keeper as a member of the channel.
 type Member interface {
 	visit.Member
-	visit.CutSource
 	// Now returns the time of the input that is being handled, and Touch has Deadline looked at after that.
 	Now() mono.Time
 	Touch()
