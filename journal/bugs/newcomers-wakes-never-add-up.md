@@ -43,3 +43,18 @@ Each of these tests was seen to fail with its fix taken out: `TestKeepersGiveASt
 
 A start from keepers brings up to 4 s of messages from before the join. If the fleet was attached after the join, its keepers vouch for nothing, and the newcomer fetches the history although a neighbour might have spared it that.
 A keeper's first word on each link is about 120 bytes longer. With a dead fleet, three of four wakes with a slow tunnel link later than before; that was not measured.
+
+## It was taken out for a while, and came back with the feed
+
+Before the feed, with the four fixes, seeds 50084 and 56001683 of `fuzz --brief` end with 811 and 409 deliveries lacking. Without them they settle after 1,968 and 1,286 s. Both seeds are known to be sensitive to timing.
+
+| Variant | 50084 | 56001683 | 91740246 | 91740029 |
+| --- | --- | --- | --- | --- |
+| All four fixes | Fails | Fails | Passes | Passes |
+| Without fix 3 | No loss, but unsettled at the limit | Passes | Fails | Fails |
+| Without the storing of fix 2 | No loss, but unsettled at the limit | Passes | Fails | Passes |
+| Fix 3 only in a tunnel | No loss, but unsettled at the limit | Passes | Passes | Passes |
+
+The last variant passes, but only just, and we have not traced why. One suspect is that a newcomer whose visit never catches up, because its keepers have trimmed the history, now never links to end its join.
+
+With the feed and all four fixes, all four seeds passed, so the fixes are in.
