@@ -41,7 +41,10 @@ func (n *Node) handleVisitor(now mono.Time, request session.Request) {
 		n.config.OnCall(answered)
 	}
 	if !answered {
-		n.reception.Handle(now, request)
+		postponed := n.config.Sheds != nil && n.config.Sheds(request.Body) && n.board.Postpone(request)
+		if !postponed {
+			n.reception.Handle(now, request)
+		}
 		return
 	}
 	if n.config.AuditLooks != nil {

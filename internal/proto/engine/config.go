@@ -74,6 +74,8 @@ type Config struct {
 	AuditLooks func(error)
 	// OnCall, if set, is told of each call that a keeper's own endpoint takes, and whether the board has answered it. The simulator charges for them.
 	OnCall func(byBoard bool)
+	// Sheds, if set, chooses the calls that a keeper's own endpoint postpones, as a front does under overload. It is for tests.
+	Sheds func(request []byte) bool
 	// BundleMeter, if set, is told what becomes of the bundle bytes that arrive. Only the lab sets it.
 	BundleMeter BundleMeter
 	// Trace fills in the cargo of packets.

@@ -54,6 +54,8 @@ type node struct {
 	onEvent      func(engine.Event)
 	skew         time.Duration
 	bytes        int64
+	// sheds, unless nil, chooses the calls that a keeper postpones.
+	sheds func(request []byte) bool
 }
 
 func must[T any](value T, err error) T {
@@ -105,6 +107,7 @@ func (n *node) start() {
 	n.Node = must(engine.Open(w.now, engine.Config{
 		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: n.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
 		AuditLooks: func(err error) { w.t.Error(err) },
+		Sheds:      func(request []byte) bool { return n.sheds != nil && n.sheds(request) },
 	}))
 	if keeps {
 		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list, Bytes: n.bytes}))

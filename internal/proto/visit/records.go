@@ -54,9 +54,10 @@ type recording struct {
 	talk     talk
 	// inVain counts the last answers that brought nothing.
 	inVain int
-	// shown is the credentials that were sent to the keepers. A look waits for the calls in showing.
+	// shown is the credentials that were sent to the keepers. A look counts no keeper that has yet to take them.
 	shown   []byte
-	showing [fleet.Seats]*session.Call
+	showing [fleet.Seats]voter
+	unshown [fleet.Seats]bool
 }
 
 // talk is how far an exchange has got with the keeper in one seat.
@@ -114,21 +115,31 @@ func (v *Visitor) RecordsKept() bool {
 func (v *Visitor) stopRecording() {
 	v.Sessions.Cancel(v.question)
 	v.stopDownload()
-	for _, call := range v.showing {
-		v.Sessions.Cancel(call)
+	for _, showing := range v.showing {
+		v.Sessions.Cancel(showing.call)
 	}
 	v.recording = recording{}
 }
 
-// show hands the member's credentials to each keeper once in a wake, since digests leave out joins.
+// show hands the member's credentials to each keeper once in a wake, since digests leave out joins. A keeper that puts
+// the call off is asked again whenever a look has its heads, and so would count it.
 func (v *Visitor) show(now mono.Time, credentials []byte) {
-	if bytes.Equal(credentials, v.shown) {
-		return
-	}
+	changed := !bytes.Equal(credentials, v.shown)
 	v.shown = credentials
-	for seat, call := range v.showing {
-		v.Sessions.Cancel(call)
-		v.showing[seat] = v.ask(now, seat, kindRecords, appendSized([]byte{0}, credentials), func(mono.Time, standing, *wire.Reader) { v.showing[seat] = nil })
+	for seat := range v.showing {
+		showing := &v.showing[seat]
+		if changed {
+			v.Sessions.Cancel(showing.call)
+			*showing, v.unshown[seat] = voter{}, true
+		}
+		hasHeads := func(r *round) bool { return r.voters[seat].view != (fleet.View{}) }
+		if !v.unshown[seat] || !changed && !slices.ContainsFunc(v.rounds, hasHeads) || !showing.ready(now, &v.guest) {
+			continue
+		}
+		showing.call = v.ask(now, seat, kindRecords, appendSized([]byte{0}, credentials), func(now mono.Time, s standing, _ *wire.Reader) {
+			showing.answered(now, s)
+			v.unshown[seat] = s.refusal == fleet.Opening
+		})
 	}
 }
 

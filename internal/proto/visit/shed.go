@@ -47,8 +47,19 @@ func (b *Board) Postpone(request session.Request) bool {
 	if k == kindList || k == kindTicket || k >= FirstOtherKind || standings == nil {
 		return false
 	}
+	// A newcomer takes that answer to a look as proof that the fleet has its channel, and then attaches the fleet.
+	if k == kindLook && !b.hasChannelOf(request.Body) {
+		return false
+	}
 	request.Answer(standing{refusal: fleet.Opening, list: standings.List}.append(nil))
 	return true
+}
+
+func (b *Board) hasChannelOf(request []byte) bool {
+	r := wire.NewReader(request)
+	_, channel, _ := readHeading(&r)
+	_, has := b.slots.Load(channel)
+	return has
 }
 
 // Rank returns a number from 0 up to 1, by which an overloaded keeper chooses the requests to postpone: the lowest go first.
