@@ -45,7 +45,7 @@ func (f *finder) advertised(address string, firstStart bool) (netip.AddrPort, er
 			if !slices.Contains(addrs, current) {
 				current = addrs[0]
 				f.node.log.Info("the advertised name has a new address", "name", address, "address", current)
-				f.node.socket.prefer(current)
+				prefer(f.node.socket.conn, current)
 				e.Advertise(now, current)
 			}
 		})
@@ -72,8 +72,8 @@ func errNotDialable(address string) error {
 }
 
 // prefer sends from the advertised address where the host has it, since that is where members expect the node.
-func (s *socket) prefer(advertised netip.AddrPort) {
-	if conn, ok := s.conn.(*udp.Socket); ok {
-		conn.Prefer(advertised.Addr())
+func prefer(conn Conn, advertised netip.AddrPort) {
+	if s, ok := conn.(*udp.Socket); ok {
+		s.Prefer(advertised.Addr())
 	}
 }
