@@ -37,8 +37,8 @@ func TestJitterIsNoQueue(t *testing.T) {
 func TestAQueueThatGrowsIsNoJitter(t *testing.T) {
 	n, answered := newNetwork(t, 1, access{mbit: 1, queue: 5 * time.Second}, 1, 1), false
 	n.ask(0, MaxMessage, func(time.Duration) { answered = true })
-	if n.run(time.Minute, func() bool { return answered }); !answered || quantile(n.down.waits, 0.5) > 100*ms {
-		t.Errorf("answered: %v; half of the packets waited over %v", answered, quantile(n.down.waits, 0.5))
+	if n.run(time.Minute, func() bool { return answered }); !answered || quantile(n.down.waits, 0.9) > 100*ms {
+		t.Errorf("answered: %v; a tenth of the packets waited over %v", answered, quantile(n.down.waits, 0.9))
 	}
 }
 

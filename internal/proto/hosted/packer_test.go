@@ -41,8 +41,26 @@ func TestLaterSeatPacksOnlyWhatTheFirstHasNot(t *testing.T) {
 		t.Fatal("it packs in the first seat's turn")
 	}
 	k.Take(packed)
-	if k.runUntil(2500*time.Millisecond, 1); !slices.Equal(k.packed, []*wire.Bundle{missed}) || k.Deadline() != mono.Never {
+	if k.runUntil(2200*time.Millisecond, 1); len(k.packed) > 0 {
+		t.Fatal("it packs though the first seat has been idle for under 2 s")
+	}
+	if k.runUntil(2350*time.Millisecond, 1); !slices.Equal(k.packed, []*wire.Bundle{missed}) || k.Deadline() != mono.Never {
 		t.Fatalf("it packs %d messages", len(k.packed))
+	}
+}
+
+func TestLaterSeatPacksWithinASecondWhatASilentFirstSeatHasLeft(t *testing.T) {
+	for seat := 1; seat <= 2; seat++ {
+		k := &keeper{Member: holdingstest.New(t)}
+		packed, missed := k.Write(), k.Write()
+		k.Add(0, []*wire.Bundle{packed, missed})
+		k.runUntil(250*time.Millisecond, seat)
+		for k.Take(packed); k.Deadline() <= mono.Time(time.Second); {
+			k.Tick(k.Deadline(), hosted.Turn{Seat: seat, First: true}, k)
+		}
+		if !slices.Equal(k.packed, []*wire.Bundle{missed}) || k.Deadline() != mono.Never {
+			t.Errorf("seat %d packs %d messages", seat, len(k.packed))
+		}
 	}
 }
 
@@ -124,18 +142,21 @@ func TestTheFirstLiveSeatPacksABacklogOnce(t *testing.T) {
 }
 
 func TestABacklogThatOnlyOneKeeperHasIsPackedThoughItsSiblingsStayAtWork(t *testing.T) {
-	backlog, log := backlogOf(false), &fleetLog{packed: map[wire.ID][]packing{}, seat: 1}
+	backlog := backlogOf(false)
 	own, others := backlog[:1000], backlog[1000:]
-	var packer hosted.Packer
-	packer.Add(0, own)
-	for _, b := range others {
-		log.packed[b.ID] = []packing{{seat: 1}}
-	}
-	for ; log.now < mono.Time(80*time.Second); log.now = log.now.Add(time.Second) {
-		packer.Add(log.now, others)
-		packer.Tick(log.now, hosted.Turn{Seat: 1}, log)
-	}
-	if len(log.packed) != len(backlog) {
-		t.Errorf("%d are left", len(backlog)-len(log.packed))
+	for seat := range 3 {
+		log := &fleetLog{packed: map[wire.ID][]packing{}, seat: seat}
+		var packer hosted.Packer
+		packer.Add(0, own)
+		for _, b := range others {
+			log.packed[b.ID] = []packing{{seat: seat}}
+		}
+		for ; log.now < mono.Time(80*time.Second); log.now = log.now.Add(time.Second) {
+			packer.Add(log.now, others)
+			packer.Tick(log.now, hosted.Turn{Seat: seat, First: seat == 0}, log)
+		}
+		if len(log.packed) != len(backlog) {
+			t.Errorf("seat %d leaves %d", seat, len(backlog)-len(log.packed))
+		}
 	}
 }
