@@ -45,9 +45,8 @@ The walk is the one that lenders already used to find where a borrower's lack be
 A second stream for gaps would let the main one go on, but all that it brought would be parked, and on a thin line it would compete with the bytes that unblock it.
 So a read that has begun too late is replaced. That loses what is in flight, and backs off if it brings nothing.
 
-The cost is that a phone reads from one helper at a time, where it used to ask six. With idle helpers of 4 Mbit/s, 2 MB now take 5.2 s and took under 2.5 s (simulated).
-Two tests keep the old bound as an expected failure. Striping by height would bring back the passes. Slices by bytes from one position would work where
-all holders have the same chain, and are the next thing to try.
+At first that also meant one helper at a time, where a phone used to ask six. With idle helpers of 4 Mbit/s, 2 MB took 5.2 s in place of under 2.5 s (simulated).
+[Slices](slices.md) have since mended that.
 
 ## The watch stayed, and the peek went
 

@@ -24,7 +24,8 @@ const (
 
 // Intake is what the readers of one node share. The zero value is empty.
 type Intake struct {
-	queued int
+	// queued counts the bytes that wait to be verified, and ahead those of slices that the member has yet to be handed.
+	queued, ahead int
 	// behind counts the readers that are catching up.
 	behind int
 	// total counts the bytes of all reads, and arrived meters them. The channels of a node take turns on its line.
@@ -62,21 +63,35 @@ type batch struct {
 	ends     bool
 }
 
-func (r *Reader) lastBatch(d *read) *batch {
-	if n := len(r.queue); n == 0 || r.queue[n-1].read != d {
-		r.queue = append(r.queue, &batch{read: d, at: d.heardAt})
+// batches returns the list in which a read's batches wait.
+func (r *Reader) batches(d *read) *[]*batch {
+	if d.slice != nil {
+		return &d.slice.batches
 	}
-	return r.queue[len(r.queue)-1]
+	return &r.queue
+}
+
+func (r *Reader) lastBatch(d *read) *batch {
+	list := r.batches(d)
+	if n := len(*list); n == 0 || (*list)[n-1].read != d {
+		*list = append(*list, &batch{read: d, at: d.heardAt})
+	}
+	return (*list)[len(*list)-1]
 }
 
 func (r *Reader) enqueue(d *read, raw []byte) {
 	b := r.lastBatch(d)
-	if b.bytes >= batchBytes {
+	if list := r.batches(d); b.bytes >= batchBytes {
 		b = &batch{read: d, at: d.heardAt}
-		r.queue = append(r.queue, b)
+		*list = append(*list, b)
 	}
 	b.raws, b.bytes = append(b.raws, raw), b.bytes+len(raw)
-	r.config.Intake.queued += len(raw)
+	if d.slice == nil {
+		r.config.Intake.queued += len(raw)
+		return
+	}
+	d.slice.bytes += len(raw)
+	r.config.Intake.ahead += len(raw)
 }
 
 // takeNext hands the member the next batch, unless it is busy with one.
@@ -93,18 +108,28 @@ func (r *Reader) takeNext() {
 		if r.taking, r.takingBytes = false, 0; b.read.ended && now.Sub(b.at) > slowBatch {
 			r.config.Intake.slowAt = now
 		}
-		b.read.reached, b.read.ended = max(b.read.reached, b.reached), b.read.ended || b.ends
-		if b.position != (wire.ID{}) {
-			b.read.holder.after = b.position
-		}
-		// The log says how far a read has come only if the read adds to it. A holder that has logged in another order may
-		// send more of what the member has than one wake can take.
-		if b.ends {
-			r.storePosition(b.read.holder, wire.ID{})
-		} else if b.position != (wire.ID{}) && !b.read.ended && r.latest() == before {
-			r.storePosition(b.read.holder, b.position)
+		if b.read.slice == nil {
+			r.notePosition(b, r.latest() != before)
+		} else {
+			r.taken = max(r.taken, b.reached)
 		}
 		r.takeNext()
 		r.wake(now)
 	})
+}
+
+// notePosition records how far a read has come, once the member has taken a batch. Logged is true if that has added to the log.
+func (r *Reader) notePosition(b *batch, logged bool) {
+	d := b.read
+	d.reached, d.ended = max(d.reached, b.reached), d.ended || b.ends
+	if b.position != (wire.ID{}) {
+		d.holder.after = b.position
+	}
+	// The log says how far a read has come only if the read adds to it. A holder that has logged in another order may
+	// send more of what the member has than one wake can take.
+	if b.ends {
+		r.storePosition(d.holder, wire.ID{})
+	} else if b.position != (wire.ID{}) && !d.ended && !logged {
+		r.storePosition(d.holder, b.position)
+	}
 }

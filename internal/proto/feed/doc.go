@@ -15,6 +15,10 @@
 // can begin too late. The reader then finds a gap, or still lacks one of the holder's heads. It asks again, naming that
 // ID and some landmarks of its own log. The server answers with a [Walk], which finds exactly the branch that is lacking.
 //
+// # Slices
+//
+// Where one holder is too slow, the reader cuts its backlog at heights, and reads those slices from several holders at once.
+//
 // # The stream
 //
 // The answer is a stream of frames, which package transfer moves at the reader's pace. At a keeper it stands at the end of

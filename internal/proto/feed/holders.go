@@ -28,6 +28,11 @@ type holder struct {
 	// refusals counts those since it named its heads. Once it is dismissed, it is not asked for news until it names them again.
 	refusals  int
 	dismissed bool
+	// slices counts those that it is sending. It has been at work, or last sent bytes, at heardAt.
+	slices  int
+	heardAt mono.Time
+	// span is how many heights its next slice is to have, or 0 until it has sent one.
+	span uint64
 }
 
 // Named takes the heads of a keeper, in ascending order. The reader goes on to get those that the member lacks.
@@ -53,15 +58,11 @@ func (r *Reader) Retry() {
 	}
 }
 
-// AddHelper takes a phone that will serve the reader while the keepers are busy.
+// AddHelper takes a holder that has named no heads, such as a phone. The reader gets slices from it while the keepers are busy.
 func (r *Reader) AddHelper(now mono.Time, helper fleet.Keeper) {
-	r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true}), min(r.due, now)
-}
-
-func (r *Reader) takeHelper() *holder {
-	h := r.helpers[0]
-	r.helpers = r.helpers[1:]
-	return h
+	if !slices.ContainsFunc(r.helpers, func(h *holder) bool { return h.Keeper == helper }) {
+		r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true}), min(r.due, now)
+	}
 }
 
 func (r *Reader) keeper(keeper fleet.Keeper) *holder {
@@ -84,7 +85,7 @@ type Positions interface {
 }
 
 func (r *Reader) storePosition(h *holder, after wire.ID) {
-	if r.config.Positions != nil && !h.helper {
+	if r.config.Positions != nil {
 		r.config.Positions.Store(h.Keeper, after)
 	}
 }
@@ -147,19 +148,24 @@ const (
 	maxRefusals = 4
 	// refusedRest is for how long a keeper that has refused is not followed.
 	refusedRest = 2 * time.Second
-	// A helper that sends nothing for slowHelper is dropped.
-	slowHelper = 2 * time.Second
+	// A holder that sends nothing for slowHolder loses its slices.
+	slowHolder = 2 * time.Second
 )
 
 // refused ends a read that its holder has refused, or has filled with nonsense.
 func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
-	if r.read != d {
+	if !d.isOpen() {
 		return
+	}
+	if d.slice != nil {
+		r.release(d.slice)
 	}
 	r.closeRead()
 	r.wake(now)
 	switch h := d.holder; {
 	case why.Restart:
+	case h.helper:
+		r.dropHolder(h)
 	case why.Busy && r.Urgent:
 		h.busy, h.restUntil = true, now.Add(shortRest)
 	case why.Busy:
@@ -171,19 +177,19 @@ func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
 	}
 }
 
-// finished ends a read whose stream has ended. A helper's does so at the end of its log.
+// finished ends a read whose stream has ended.
 func (r *Reader) finished(now mono.Time, d *read, err error) {
-	if r.read != d {
+	switch {
+	case !d.isOpen():
 		return
-	}
-	if r.closeRead(); err != nil {
+	case d.slice != nil:
+		r.sliceEnded(now, d, err)
+	case err != nil:
+		r.closeRead()
 		d.holder.restUntil = now.Add(firstPause)
-	} else if !d.holder.helper {
+	default:
+		r.closeRead()
 		r.followAt = now.Add(r.Interval)
-	} else if d.reached > 0 { // what is left is probably short enough for a busy keeper
-		for _, h := range r.keepers {
-			h.restUntil = 0
-		}
 	}
 	r.wake(now)
 }

@@ -28,6 +28,9 @@ type plan struct {
 	walk  *Walk
 	first []wire.ID
 	next  store.Cursor
+	// Unless through is 0, the stream ends before the first record above that height. Cut is true once it has.
+	through uint64
+	cut     bool
 	// unmarked counts the bytes of the log since the last framePosition.
 	unmarked int
 	// spacing is after how many of those the next one follows.
@@ -37,7 +40,7 @@ type plan struct {
 }
 
 func newPlan(log Log, q *Request, start store.Cursor) *plan {
-	p := &plan{log: log, partial: q.Partial, floor: q.Floor, next: start, unmarked: positionEvery, spacing: positionEvery}
+	p := &plan{log: log, partial: q.Partial, floor: q.Floor, through: q.Through, next: start, unmarked: positionEvery, spacing: positionEvery}
 	if q.After != (wire.ID{}) {
 		p.spacing = firstPositionEvery
 	}
@@ -109,18 +112,31 @@ func (p *plan) fill(bytes int) (c chunk) {
 	if c.size >= bytes {
 		return c
 	}
-	records, next, ended := p.log.Scan(p.next, bytes-c.size, p.sends)
+	records, next, ended := p.scan(bytes - c.size)
 	c.reserve(records)
-	for _, r := range records {
+	for i, r := range records {
 		c.addBundle(r.ID, r.Raw, p.partial)
-		if p.unmarked += len(r.Raw); p.unmarked >= p.spacing {
+		if p.unmarked += len(r.Raw); p.unmarked >= p.spacing || p.through > 0 && i == len(records)-1 {
 			c.add(framePosition, wire.AppendID(nil, r.ID))
 			p.unmarked, p.spacing = 0, min(p.spacing*5/4, positionEvery)
 		}
 	}
-	if ended && (c.size > 0 || !p.atEnd) {
+	if ended && !p.cut && (c.size > 0 || !p.atEnd) {
 		c.add(frameEnd, nil)
 	}
 	p.next, p.atEnd = next, ended
 	return c
+}
+
+// scan is [Log.Scan] for the records that are still to be sent.
+func (p *plan) scan(bytes int) (records []store.Stored, next store.Cursor, ended bool) {
+	if p.through == 0 {
+		return p.log.Scan(p.next, bytes, p.sends)
+	}
+	left := p.log.BytesFrom(p.next) - p.log.BytesFrom(p.log.FirstAbove(p.through))
+	records, next, ended = p.log.Scan(p.next, int(min(int64(bytes), max(left, 0)+1)), p.sends)
+	if at := slices.IndexFunc(records, func(r store.Stored) bool { return r.ID.Height > p.through }); at >= 0 {
+		records, ended, p.cut = records[:at], true, true
+	}
+	return records, next, ended
 }

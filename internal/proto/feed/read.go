@@ -18,6 +18,7 @@ type read struct {
 	reader *Reader
 	holder *holder
 	call   *session.Call
+	slice  *slice // or nil
 	// top is that of its request, and low holds the wanted IDs under the floor if it has asked for their ancestors.
 	top uint64
 	low []wire.ID
@@ -41,14 +42,19 @@ type read struct {
 	ended   bool
 }
 
+func (d *read) isOpen() bool { return d == d.reader.read || d.slice != nil && d == d.slice.read }
+
+// leads reports whether no bundles need to come before those of this read.
+func (d *read) leads() bool { return d.slice == nil || d.slice == d.reader.slices[0] }
+
 // Write implements [transfer.Sink].
 func (d *read) Write(now mono.Time, p []byte) {
 	r := d.reader
-	d.heardAt, d.atEnd, r.failed = now, false, false
+	d.heardAt, d.holder.heardAt, d.atEnd, r.failed = now, now, false, false
 	r.config.Intake.total += len(p)
 	r.config.Intake.arrived.Add(now, rateMemory, float64(len(p)))
 	err := d.decoder.write(p, func(kind frameKind, content []byte) error { return d.takeFrame(now, kind, content) })
-	if err != nil {
+	if err != nil || !d.leads() && d.slice.bytes > aheadBytes {
 		r.refused(now, d, Refusal{})
 		return
 	}
@@ -56,7 +62,7 @@ func (d *read) Write(now mono.Time, p []byte) {
 		d.storeAt = now.Add(storeEvery)
 		d.storePartial()
 	}
-	if len(r.queue) > 0 && !r.taking {
+	if !r.taking && (len(r.queue) > 0 || d.slice != nil && d.leads() && len(d.slice.batches) > 0) {
 		r.wake(now)
 	}
 }
@@ -87,6 +93,9 @@ func (d *read) takeFrame(now mono.Time, kind frameKind, content []byte) error {
 		last := d.reader.lastBatch(d)
 		last.position = fields.ID()
 		last.reached = max(last.reached, last.position.Height)
+		if s := d.slice; s != nil {
+			s.after, s.above = last.position, max(s.above, last.reached)
+		}
 	case frameEnd:
 		d.reader.lastBatch(d).ends = true
 	}
@@ -97,7 +106,7 @@ func (d *read) takeFrame(now mono.Time, kind frameKind, content []byte) error {
 func (d *read) storePartial() {
 	m := d.reader.config.Member
 	arrives := d.long != (wire.ID{}) && d.decoder.inFrame && d.decoder.kind == frameBundle
-	if arrives && len(d.decoder.content) > 0 && !m.Holds(d.long) {
+	if arrives && d.leads() && len(d.decoder.content) > 0 && !m.Holds(d.long) {
 		m.SetPartial(d.long, slices.Concat(d.resumed, d.decoder.content))
 	}
 }

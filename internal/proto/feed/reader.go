@@ -53,6 +53,7 @@ type Sessions interface {
 	Cancel(call *session.Call)
 	Failing(server session.Server) bool
 	Trip() time.Duration
+	Line(now mono.Time) transfer.ReaderStats
 }
 
 // Config is all that a Reader takes from its node.
@@ -71,7 +72,7 @@ type Config struct {
 	Wake func(now mono.Time)
 }
 
-// Reader gets one channel what its keepers have and it lacks. It has at most one read open.
+// Reader gets one channel what its keepers have and it lacks. It has one read open, or reads slices from several holders.
 type Reader struct {
 	// Urgent is true while the app waits for the reader.
 	Urgent bool
@@ -83,6 +84,7 @@ type Reader struct {
 	keepers []*holder
 	helpers []*holder
 	read    *read // or nil
+	slicing
 	// followed, unless nil, is the keeper whose stream is to stay open. It is not opened before followAt.
 	followed *holder
 	followAt mono.Time
@@ -138,6 +140,7 @@ func (r *Reader) Source() fleet.Keeper {
 // Pause ends the read. The next Tick opens another. The bundles that have arrived still go to the member.
 func (r *Reader) Pause() {
 	r.closeRead()
+	r.endSlices()
 	r.takeNext()
 	r.waits, r.starved, r.due = false, false, mono.Never
 	r.noteBehind(0, false)
@@ -162,7 +165,7 @@ func (r *Reader) Close() {
 
 // Behind reports whether bundles are on their way, or wait for a keeper that is busy.
 func (r *Reader) Behind() bool {
-	return r.waits || r.Verifying() || r.read != nil && !r.read.atEnd
+	return r.waits || r.Slicing() || r.Verifying() || r.read != nil && !r.read.atEnd
 }
 
 // Hopeful reports whether the reader is Behind, and has no reason to doubt that waiting will end that.
@@ -171,7 +174,7 @@ func (r *Reader) Hopeful() bool { return r.Behind() && !r.failed }
 // Supplied reports whether the reader is Behind, and either has only just become so, or gets bytes at a useful rate.
 func (r *Reader) Supplied(now mono.Time) bool {
 	// The intake's meter is slow to rise, so a read that has yet to reach the end is also judged by itself.
-	sound := r.read != nil && !r.read.ended && !r.read.holder.helper && !r.Stalled(now)
+	sound := r.read != nil && !r.read.ended && !r.Stalled(now)
 	return r.Behind() && !r.starved && (r.Lag(now) < grace || sound || r.config.Intake.flows(now))
 }
 
@@ -189,17 +192,25 @@ func (r *Reader) Lag(now mono.Time) time.Duration {
 // Stalled reports whether the keepers are busy and the reader knows no helper, or its node's reads have brought only a trickle.
 func (r *Reader) Stalled(now mono.Time) bool {
 	d, intake := r.read, r.config.Intake
-	if d == nil || d.atEnd || d.ended || d.holder.helper || intake.Room() == 0 {
+	if d == nil || d.atEnd || d.ended || intake.Room() == 0 {
 		return r.starved
 	}
 	flowing := now.Sub(d.openedAt) - 2*r.config.Sessions.Trip()
 	return flowing >= stall && float64(intake.total-d.totalBefore) < leastRate/2*flowing.Seconds()
 }
 
+// HelpersWanted returns how many more helpers the reader could use. Its window is small at first, and soon grows.
+func (r *Reader) HelpersWanted(now mono.Time) int {
+	if r.Stalled(now) || r.Slicing() && r.cutsMore() {
+		return max(min(2*r.width(now), maxWidth)-len(r.helpers), 0)
+	}
+	return 0
+}
+
 // Passed reports whether the reads have gone past id. If the member still lacks it, waiting will not bring it.
 func (r *Reader) Passed(id wire.ID) bool {
 	d := r.read
-	if d == nil || d.holder.helper || d.ended {
+	if d == nil || d.ended {
 		return !r.Behind()
 	}
 	return id.Height < d.reached && (id.Height > d.top || d.holder.asked[id])
@@ -217,8 +228,11 @@ func (r *Reader) wake(now mono.Time) {
 func (r *Reader) Tick(now mono.Time) {
 	r.takeNext()
 	r.due = mono.Never
-	if d := r.read; d != nil && (r.failing(d.holder) || d.holder.helper && now.Sub(d.heardAt) >= slowHelper && r.config.Intake.Room() > 0) {
-		r.failed = !d.holder.helper
+	if r.Slicing() {
+		r.tickSlices(now)
+	}
+	if d := r.read; d != nil && r.failing(d.holder) {
+		r.failed = true
 		r.closeRead()
 	}
 	if d := r.read; d != nil && d.ended && !d.once && r.Interval > 0 && r.followed != nil {
@@ -226,9 +240,10 @@ func (r *Reader) Tick(now mono.Time) {
 		r.followAt = now.Add(r.Interval)
 	}
 	switch d := r.read; {
+	case r.Slicing():
 	case d != nil && len(r.helpers) > 0 && r.Stalled(now):
-		r.open(now, r.takeHelper())
-	case d != nil && !d.holder.helper && (d.reached > 0 || d.ended) && r.replacesForGap(now):
+		r.beginSlices(now)
+	case d != nil && (d.reached > 0 || d.ended) && r.replacesForGap(now):
 		r.open(now, d.holder)
 	case !r.Verifying() && (d == nil || d.atEnd && !d.once):
 		r.openNext(now)
@@ -274,7 +289,8 @@ func (r *Reader) openNext(now mono.Time) {
 		waits, busy, r.due = true, true, min(r.due, h.restUntil)
 	}
 	if next == nil && busy && len(r.helpers) > 0 {
-		next = r.takeHelper()
+		r.beginSlices(now)
+		return
 	}
 	r.waits, r.starved = next == nil && waits, next == nil && busy
 	if h := r.followed; next == nil && !waits && h != nil && (r.read == nil || r.read.holder != h) {
@@ -315,26 +331,41 @@ func (r *Reader) latest() wire.ID {
 
 // open replaces the present read.
 func (r *Reader) open(now mono.Time, h *holder) {
-	m, gaps := r.config.Member, r.gaps()
+	gaps := r.gaps()
 	wanted := r.wantsOf(h, gaps)
 	r.closeRead()
 	gaps = slices.DeleteFunc(gaps, func(id wire.ID) bool { return !among(wanted, id) })
-	q := r.requestFor(h, gaps)
-	q.Wanted, q.Once = wanted, r.Interval > 0
-	d := &read{reader: r, holder: h, top: m.Top(), once: q.Once, heardAt: now, openedAt: now, totalBefore: r.config.Intake.total}
-	d.atEnd = len(wanted) == 0 && !h.helper && !q.Once // it only follows, and nothing is known to be on its way
-	if len(gaps) > 0 && gaps[0].Height < q.Floor {
+	d := r.newRead(now, h)
+	q := r.requestFor(d, gaps, wanted)
+	q.Once = r.Interval > 0
+	d.atEnd = len(wanted) == 0 && !q.Once // it only follows, and nothing is known to be on its way
+	r.noteRequest(now, h, wanted)
+	r.read = d
+	r.call(now, d, &q)
+}
+
+func (r *Reader) newRead(now mono.Time, h *holder) *read {
+	return &read{reader: r, holder: h, top: r.config.Member.Top(), heardAt: now, openedAt: now, totalBefore: r.config.Intake.total}
+}
+
+func (r *Reader) call(now mono.Time, d *read, q *Request) {
+	d.once = q.Once
+	d.call = r.config.Call(now, d.holder.Keeper, q.Append(nil), d, func(now mono.Time, why Refusal) { r.refused(now, d, why) })
+}
+
+// requestFor returns the request for a read from the member's position. Gaps holds those among the wanted IDs.
+func (r *Reader) requestFor(d *read, gaps, wanted []wire.ID) Request {
+	q := r.positionFor(d.holder, gaps)
+	if q.Wanted = wanted; len(gaps) > 0 && gaps[0].Height < q.Floor {
 		r.ancestors = min(max(firstAncestors, r.ancestors*ancestorGrowth), maxAncestors)
 		q.Ancestors, d.low = r.ancestors, wanted
 	}
-	r.noteRequest(now, h, wanted)
-	r.read = d
-	d.call = r.config.Call(now, h.Keeper, q.Append(nil), d, func(now mono.Time, why Refusal) { r.refused(now, d, why) })
+	return q
 }
 
-// requestFor returns the position for a read. A gap under the top of the log shows that the last read began too late. A reader
+// positionFor returns the position for a read. A gap under the top of the log shows that the last read began too late. A reader
 // of packed bundles then moves its position back, unless that has just led to a lower gap. Any other request has landmarks for a walk.
-func (r *Reader) requestFor(h *holder, gaps []wire.ID) Request {
+func (r *Reader) positionFor(h *holder, gaps []wire.ID) Request {
 	m := r.config.Member
 	at := slices.IndexFunc(gaps, func(id wire.ID) bool { return id.Height >= m.FetchFrom() })
 	missed := at >= 0 && gaps[at].Height <= m.Top()

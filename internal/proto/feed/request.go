@@ -37,6 +37,8 @@ type Request struct {
 	Ancestors int
 	// Once is true if the stream is to end with the log, and not to stand.
 	Once bool
+	// Through, unless 0, ends the stream before the log's first record above that height.
+	Through uint64
 	// Partial describes the start of a long bundle that the reader has.
 	Partial Partial
 }
@@ -80,7 +82,7 @@ func (q *Request) Append(b []byte) []byte {
 	if q.Partial.ID != (wire.ID{}) {
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, uint64(q.Partial.Length)), q.Partial.Sum)
 	}
-	return b
+	return binary.AppendUvarint(b, q.Through)
 }
 
 // ReadRequest is the inverse of [Request.Append]. The caller checks r.Err.
@@ -94,6 +96,7 @@ func ReadRequest(r *wire.Reader) Request {
 	if q.Partial.ID != (wire.ID{}) {
 		q.Partial.Length, q.Partial.Sum = r.Count(wire.MaxBundle), r.Uint32()
 	}
+	q.Through = r.Height()
 	return q
 }
 

@@ -79,7 +79,7 @@ func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
 	}
 	request.Body = nil
 	st := &stream{server: s, request: request, plan: newPlan(s.log, q, start), chunkSize: firstChunk}
-	st.source = &source{owner: st, request: request, stands: s.stands && !q.Once}
+	st.source = &source{owner: st, request: request, stands: s.stands && !q.Once && q.Through == 0}
 	s.streams = append(s.streams, st)
 	if busy != nil { // nothing is read until the endpoint has admitted it
 		st.source.open(now, busy)
@@ -100,6 +100,21 @@ func (s *Server) busyAnswer(request session.Request, from store.Cursor) []byte {
 
 // Streams returns how many reads are open.
 func (s *Server) Streams() int { return len(s.streams) - s.closed }
+
+// OtherReaders returns how many of those reads are for one key, and how many other keys have any.
+func (s *Server) OtherReaders(key wire.Key) (own, others int) {
+	var keys []wire.Key
+	for _, st := range s.streams {
+		switch from := st.request.From(); {
+		case st.plan == nil:
+		case from == key:
+			own++
+		case !slices.Contains(keys, from):
+			keys = append(keys, from)
+		}
+	}
+	return own, len(keys)
+}
 
 // Deadline returns when Tick is next due.
 func (s *Server) Deadline() mono.Time { return s.due }
@@ -153,7 +168,7 @@ func (st *stream) supply(now mono.Time) {
 		return
 	}
 	c := st.plan.fill(st.chunkSize)
-	if c.size == 0 {
+	if c.size == 0 && !st.plan.cut {
 		if !st.plan.atEnd {
 			s.due = min(s.due, now.Add(stepEvery))
 			s.host.Touch()

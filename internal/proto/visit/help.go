@@ -22,8 +22,8 @@ const (
 	offerGap = 750 * time.Millisecond
 	// maxUnreached is after how many introductions in a row with no read a member concludes that nobody can reach it.
 	maxUnreached = 3
-	// maxHelped is how many reads of one channel a helper serves at once.
-	maxHelped = 2
+	// A helper serves up to maxHelped readers of one channel at once, with up to maxSlices reads each.
+	maxHelped, maxSlices = 2, 8
 	// maxHelpers is how many a keeper introduces at once, and referGap the least time between two requests for that.
 	maxHelpers, referGap = 6, 300 * time.Millisecond
 )
@@ -108,7 +108,7 @@ func Help(now mono.Time, find func(wire.ChannelID) *Visitor, request session.Req
 	if v.unreached = 0; v.server == nil {
 		v.server = feed.NewServer(v.member, helper{v}, false)
 	}
-	if v.server.Streams() >= maxHelped {
+	if own, others := v.server.OtherReaders(request.From()); own >= maxSlices || others >= maxHelped {
 		request.Answer(helper{v}.Busy(request))
 		return
 	}
@@ -164,8 +164,8 @@ func (v *Visitor) needHelp() *referral {
 	return v.referral
 }
 
-// seekHelper asks the keepers in turn for a helper.
-func (v *Visitor) seekHelper(now mono.Time) {
+// seekHelper asks the keepers in turn for so many helpers.
+func (v *Visitor) seekHelpers(now mono.Time, count int) {
 	r := v.needHelp()
 	if r.call != nil && !v.Sessions.Failing(r.call.To) {
 		return
@@ -176,7 +176,7 @@ func (v *Visitor) seekHelper(now mono.Time) {
 	}
 	v.Sessions.Cancel(r.call)
 	r.referee, r.askAt = (r.referee+1)%fleet.Seats, now.Add(referGap)
-	r.call = v.ask(now, r.referee, kindRefer, []byte{1, flag(r.symmetric)}, func(now mono.Time, _ standing, rest *wire.Reader) {
+	r.call = v.ask(now, r.referee, kindRefer, []byte{byte(min(count, maxHelpers)), flag(r.symmetric)}, func(now mono.Time, _ standing, rest *wire.Reader) {
 		r.call = nil
 		for _, p := range readParties(rest) {
 			v.reader.AddHelper(now, p)

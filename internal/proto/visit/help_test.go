@@ -7,7 +7,6 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/unmet"
 )
 
 const backlogBytes = 2_000_000
@@ -23,17 +22,20 @@ func (w *world) rush(count int, busyFor time.Duration) (helpers []*node) {
 		helpers = append(helpers, h)
 	}
 	w.run(time.Second, nil)
+	w.swamp(busyFor)
+	return helpers
+}
+
+func (w *world) swamp(busyFor time.Duration) {
 	for _, k := range w.keepers {
 		k.allowance.swampedUntil = w.now.Add(busyFor)
 	}
-	return helpers
 }
 
 func TestABacklogComesFromHelpersOnceAndWithinTheirRate(t *testing.T) {
 	w := newWorld(t, 1)
 	helpers, began := w.rush(12, time.Minute), w.now
-	w.within(55, "the look", w.phone().look()) // one helper's uplink carries it in 40
-	unmet.Bound(t, w.now.Sub(began) <= 25*trip, "the look took %v, and would take under %v from several helpers at once", w.now.Sub(began), 25*trip)
+	w.within(25, "the look", w.phone().look())
 	total := 0
 	for _, h := range helpers {
 		if total += h.bytes; float64(h.bytes) > h.spare.Rate*w.now.Sub(began).Seconds() {
@@ -54,9 +56,7 @@ func TestHelpersServeAVisitorWhoseKeepersNameEverNewerHeads(t *testing.T) {
 		ended = phone.look()
 		w.run(trip/2, nil)
 	}
-	began := w.now
-	w.within(50, "the last look", ended) // one helper's uplink carries all in 64, of which 30 have passed
-	unmet.Bound(t, w.now.Sub(began) <= 20*trip, "the last look took %v, and would take under %v from several helpers at once", w.now.Sub(began), 20*trip)
+	w.within(20, "the last look", ended)
 }
 
 func TestHelpersThatFailCostOnlyTime(t *testing.T) {

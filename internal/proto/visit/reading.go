@@ -104,8 +104,8 @@ func (v *Visitor) tickReading(now mono.Time) {
 	v.reader.Urgent = v.urgent
 	v.reader.Tick(now)
 	v.tickBy(v.reader.Deadline())
-	if v.reader.Stalled(now) {
-		v.seekHelper(now)
+	if count := v.reader.HelpersWanted(now); count > 0 {
+		v.seekHelpers(now, count)
 	}
 }
 
