@@ -48,6 +48,8 @@ type ReaderStats struct {
 	Loss float64 `json:"loss"`
 	// Window is in cells.
 	Window int `json:"window"`
+	// Queue is how long recent cells have waited on their way.
+	Queue time.Duration `json:"-"`
 	// Bytes counts those written to sinks, and Duplicate those that arrived twice.
 	Bytes     uint64 `json:"bytes"`
 	Duplicate uint64 `json:"duplicate"`
@@ -76,6 +78,7 @@ func NewReader(room func() int) *Reader {
 func (r *Reader) Stats(now mono.Time) ReaderStats {
 	stats := r.stats
 	stats.Rate, stats.Loss, stats.Window = r.written.Rate(now, rateMemory), r.window.loss.recent, int(r.window.size)
+	stats.Queue = r.window.queue
 	return stats
 }
 

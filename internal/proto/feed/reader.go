@@ -19,6 +19,8 @@ const (
 	checkEvery = 250 * time.Millisecond
 	// A read that brings next to nothing counts as stalled after stall. It has grace to reach a useful rate.
 	stall, grace = 500 * time.Millisecond, 2 * time.Second
+	// A line is congested while its cells wait for over longQueue.
+	longQueue = 100 * time.Millisecond
 	// A read that is replaced for the sake of a gap loses what is on its way. So after a read that brought nothing
 	// which it wanted, the next replacement waits for firstPause, and then for twice as long each time, up to longestPause.
 	firstPause, longestPause = 100 * time.Millisecond, 5 * time.Second
@@ -199,9 +201,17 @@ func (r *Reader) Stalled(now mono.Time) bool {
 	return flowing >= stall && float64(intake.total-d.totalBefore) < leastRate/2*flowing.Seconds()
 }
 
+// outruns reports whether the keepers give the reader less than its line could take.
+func (r *Reader) outruns(now mono.Time) bool {
+	return r.Stalled(now) && (r.starved || !r.congested(now))
+}
+
+// congested reports whether the line or the network is full. Further holders would then only add to its queue.
+func (r *Reader) congested(now mono.Time) bool { return r.config.Sessions.Line(now).Queue > longQueue }
+
 // HelpersWanted returns how many more helpers the reader could use. Its window is small at first, and soon grows.
 func (r *Reader) HelpersWanted(now mono.Time) int {
-	if r.Stalled(now) || r.Slicing() && r.cutsMore() {
+	if r.outruns(now) || r.Slicing() && r.cutsMore() && !r.congested(now) {
 		return max(min(2*r.width(now), maxWidth)-len(r.helpers), 0)
 	}
 	return 0
@@ -241,7 +251,7 @@ func (r *Reader) Tick(now mono.Time) {
 	}
 	switch d := r.read; {
 	case r.Slicing():
-	case d != nil && len(r.helpers) > 0 && r.Stalled(now):
+	case d != nil && len(r.helpers) > 0 && r.outruns(now):
 		r.beginSlices(now)
 	case d != nil && (d.reached > 0 || d.ended) && r.replacesForGap(now):
 		r.open(now, d.holder)

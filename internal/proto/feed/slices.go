@@ -105,7 +105,7 @@ func (r *Reader) dropSlices(kept int) {
 // tickSlices hands over what has come in order, and keeps the holders at work.
 func (r *Reader) tickSlices(now mono.Time) {
 	for _, s := range r.slices {
-		if d := s.read; d != nil && (r.failing(d.holder) || now.Sub(d.holder.heardAt) >= slowHolder && r.config.Intake.Room() > 0) {
+		if d := s.read; d != nil && (r.failing(d.holder) || now.Sub(d.holder.heardAt) >= max(slowHolder, 2*r.sliceTime()) && r.config.Intake.Room() > 0) {
 			r.dropHolder(d.holder)
 			d.holder.restUntil = now.Add(refusedRest)
 		}
