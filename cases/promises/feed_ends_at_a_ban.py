@@ -6,7 +6,7 @@ reader shows the posts as erased, and its files do not have them."""
 import sys
 sys.dont_write_bytecode = True
 from feeds import *
-from owned_club import OWNER, stores
+from owned_club import OWNER
 
 
 def case(net: Net) -> tuple[bool, str]:
@@ -52,13 +52,17 @@ def case(net: Net) -> tuple[bool, str]:
     record.expect(record.sync(reader, 60), f"the reader's Sync failed: {reader.brief()}")
     record.expect(all(reader.ok("GET", f"/messages/{id}").get("erased") for id in doomed), "after its Sync the reader shows a redacted post")
 
+    record.stop()
+    files = filter(os.path.isfile, glob.glob(reader.dir + "/**", recursive=True))
+    texts = b" ".join(text for path in files for _, text in stored(path).parts(b"a text of over one block"))
+    record.expect(record.texts[backlog[101]][:40].encode() in texts, "the search of the reader's files finds nothing")
+    record.expect(not any(record.texts[id][:40].encode() in texts for id in doomed), "the reader's files have a redacted post")
+
     latest = []
     for phone, since in out_since.items():
         record.expect(not record.sync(phone, 3), f"phone {phone.n} is shut out, and its Sync succeeded")
         latest.append(max(record.sent_at[id] for id in phone.ids()) - since)
         record.expect(latest[-1] < 2, f"phone {phone.n} got a message that was sent {latest[-1]:.1f} s after it was shut out")
-    record.expect(stores(reader, record.texts[backlog[101]][:40]), "the search of the reader's files finds nothing")
-    record.expect(not any(stores(reader, record.texts[id][:40]) for id in doomed), "the reader's files have a redacted post")
     return record.verdict([mod, author, reader], "the last messages of those shut out were sent at " + ", ".join(f"{t:+.2f} s" for t in latest))
 
 
