@@ -24,13 +24,6 @@ def case(net: Net) -> tuple[bool, str]:
             brief.ok("POST", "/v1/node/wake"), record.sync(brief, 1), sleep(draw.uniform(0, 0.5)), brief.kill(), brief.start()
     record.threads.append(net.spawn(be_killed))
 
-    def roll_back(keeper: Node) -> None:
-        """Overwrites the files in place, so that the keeper cannot tell."""
-        for path in glob.glob(keeper.dir + "/**", recursive=True):
-            if os.path.isfile(path) and not os.path.exists(keeper.dir + ".old" + path[len(keeper.dir):]):
-                os.remove(path)
-        sh("cp", "-a", keeper.dir + ".old/.", keeper.dir)
-
     took = []
     for reader, fault in zip(readers, ("rollback", "kill", "freeze", "wipe")):
         thin(reader, 3), reader.ok("POST", "/v1/node/wake")

@@ -45,6 +45,14 @@ def metric(keeper: Node, name: str) -> float:
     return sum(float(line.split()[1]) for line in lines if line.startswith(f"skein_keeper_{name}"))
 
 
+def roll_back(keeper: Node) -> None:
+    """Puts back the copy of its folder that ends in .old. It overwrites the files in place, so that the keeper cannot tell."""
+    for path in glob.glob(keeper.dir + "/**", recursive=True):
+        if os.path.isfile(path) and not os.path.exists(keeper.dir + ".old" + path[len(keeper.dir):]):
+            os.remove(path)
+    sh("cp", "-a", keeper.dir + ".old/.", keeper.dir)
+
+
 def await_whole(fleet: Fleet) -> None:
     def whole() -> bool:
         statuses = [k["status"] for k in json.loads(fleet.command("status", "--json"))["keepers"]]

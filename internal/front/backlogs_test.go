@@ -1,0 +1,32 @@
+package front
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+func TestALateEngineGivesBacklogsLittleOfEachStep(t *testing.T) {
+	const aRead = byte(40)
+	run(t, func(t *testing.T, b *bench) {
+		b.occupy()
+		for _, kind := range []byte{aRead, aWatch, aDeposit} {
+			for range 30 {
+				b.phone.Call(b.now(), &session.Call{To: session.Server{Key: wire.KeyOf(keeperKey)}, Request: []byte{kind}, Done: func(mono.Time, []byte) {}})
+			}
+			b.converse(50 * time.Millisecond)
+		}
+		<-b.steps
+		taken := map[visit.Class]int{}
+		for _, r := range (<-b.steps).Requests {
+			taken[visit.ClassOf(r.Body)]++
+		}
+		if taken[visit.Light] != 30 || taken[visit.Deposit] != 30 || taken[visit.Backlog] == 0 || taken[visit.Backlog] > 30/8 {
+			t.Errorf("of 30 requests in each class, the step takes %v", taken)
+		}
+	})
+}
