@@ -23,6 +23,8 @@ const (
 	longestAck, firstAck = 36 + maxWindow/8, 7
 	segmentSize          = link.UsualPacket - idEnd - counterSize - longestAck - macSize
 	welcomeOverhead      = idEnd + replySize + counterSize + firstAck + macSize
+	// inTunnel takes the place of the pause between pings in the packets of a caller whose way loses nothing.
+	inTunnel = math.MaxUint8
 )
 
 // stream is one end of a session, once it has keys.
@@ -48,7 +50,7 @@ type stream struct {
 func (e *Endpoint) newStream(now mono.Time, addr netip.AddrPort, header []byte, sealKey, openKey [32]byte, window int) *stream {
 	return &stream{
 		endpoint: e, addr: addr, header: header, seal: e.config.Suite.Cipher(sealKey), open: e.config.Suite.Cipher(openKey), heardAt: now,
-		sender: sender{window: window}, receiver: receiver{ackAt: mono.Never},
+		sender: sender{window: window, clean: e.stall > 0}, receiver: receiver{ackAt: mono.Never},
 	}
 }
 
@@ -83,12 +85,21 @@ func (s *stream) sendAck(more func([]byte) []byte) {
 	s.ackAt, s.unacked = mono.Never, 0
 	s.send(func(b []byte) []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
-		b = binary.AppendUvarint(append(b, byte(min(len(s.endpoint.guests)*s.endpoint.config.Shares/pingRate, math.MaxUint8))), uint64(s.trip/time.Millisecond))
+		b = binary.AppendUvarint(append(b, s.pauseByte()), uint64(s.trip/time.Millisecond))
 		if b = s.appendReceived(b); more != nil {
 			b = more(b)
 		}
 		return b
 	})
+}
+
+// pauseByte returns the seconds that a server asks its callers to leave between pings, or inTunnel.
+func (s *stream) pauseByte() byte {
+	e := s.endpoint
+	if e.stall > 0 && s.header[0] == kindToServer {
+		return inTunnel
+	}
+	return byte(min(len(e.guests)*e.config.Shares/pingRate, inTunnel-1))
 }
 
 // sayGoodbye sends an empty packet, unless the other end has had only hellos.
@@ -115,10 +126,13 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 	}
 	r := wire.NewReader(content)
 	a := ack{newest: r.Uvarint(), got: r.Uvarint()}
-	s.pingPause = time.Duration(r.Byte()) * time.Second
+	pause := r.Byte()
+	s.pingPause = time.Duration(pause) * time.Second
 	a.trip, a.base, a.bits = time.Duration(min(r.Uvarint(), 60_000))*time.Millisecond, r.Uvarint(), r.Sized()
 	if r.Err() == nil {
 		s.acknowledged(now, a)
+		// In a tunnel a spare packet gains nothing, and each one that the line loses holds up all later packets.
+		s.clean = s.clean || pause == inTunnel || s.endpoint.stall > 0
 	}
 	if r.Len() > 0 {
 		s.readSegment(now, &r, deliver)
