@@ -70,6 +70,6 @@ func (g *Group) receiveCall(now mono.Time, payload []byte) {
 	} else if !slices.ContainsFunc(g.pending, func(p *Peer) bool {
 		return p.id == c.ID && (p.phase == answered || p.Addr == c.Addr && p.opening.sent < p.opening.rounds)
 	}) {
-		g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds})
+		g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, answersCall: true})
 	}
 }

@@ -1,6 +1,10 @@
 package mesh
 
-import "time"
+import (
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
 
 // SetStall says for how long the node's way may hold packets back with no queue behind them, as TCP does while it repairs
 // a loss. Only the delay beyond that counts as a queue, at either end of a link, and dials repeat their hellos more rarely.
@@ -15,4 +19,16 @@ func (p *Peer) Stall() time.Duration {
 		return 0
 	}
 	return p.group.node.stall
+}
+
+// restartRequestsInTunnel repeats the unanswered requests to introducers at once. They were dropped while the tunnel was
+// opening, so the pauses between them say nothing of the introducer.
+func (n *Node) restartRequestsInTunnel(now mono.Time) {
+	for _, g := range n.groups {
+		for i := range g.rendezvous.visits {
+			if v := &g.rendezvous.visits[i]; n.stall > 0 && (v.unanswered > 0 || v.held) && !v.failing() {
+				v.dueAt, v.nextAt, v.silent = now, now, 0
+			}
+		}
+	}
 }

@@ -65,3 +65,20 @@ func TestADialBeginsAgainAsSoonAsATunnelHasOpened(t *testing.T) {
 		t.Error("there is no link after two round trips")
 	}
 }
+
+func TestAnIntroducerIsAskedAgainAsSoonAsATunnelHasOpened(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	near, asked := w.phone(link.Hidden), false
+	w.loss, w.cut = 0, func(_, _ *host) bool { return true }
+	near.join(0)
+	w.run(400 * time.Millisecond)
+	w.cut, w.tap = nil, func(from *host, _ netip.AddrPort, data []byte) {
+		asked = asked || from == near && link.Kind(data[0]) == link.KindRegister
+	}
+	near.node.SetStall(500 * time.Millisecond)
+	near.node.NetworkChanged(w.now)
+	near.schedule()
+	if w.run(time.Millisecond); !asked {
+		t.Error("the request waits for its next turn")
+	}
+}
