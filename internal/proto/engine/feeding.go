@@ -84,7 +84,10 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 // the processors that the keepers need. It links again only once the strain has been over for a while, or the keepers stay silent.
 func (c *Channel) unlink(now mono.Time) {
 	c.onVisit, c.wokeAt, c.unlinkAt = true, now, now.Add(unlinkEvery)
-	c.strain.BeginKeepersTurn()
+	// Keepers that answer may still never fill a gap. If each unlinking began their turn again, it would never be searched for.
+	if !c.graph.HoldsBack(now.Add(-longestGap)) {
+		c.strain.BeginKeepersTurn()
+	}
 	c.planner.Reset(now)
 	c.visitor.LostTouch(now)
 	c.node.placeGroups(now)
