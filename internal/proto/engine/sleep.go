@@ -96,6 +96,7 @@ const longPause = 2 * time.Second
 // lostTouch has every channel compare with its neighbours again.
 func (n *Node) lostTouch(now mono.Time) {
 	for _, c := range n.channels {
+		c.revisitInTunnel(now)
 		c.lostTouch(now)
 		c.emit(Event{Kind: StatusChanged})
 	}
@@ -107,7 +108,6 @@ func (n *Node) lostTouch(now mono.Time) {
 
 func (c *Channel) lostTouch(now mono.Time) {
 	if c.syncer.LostTouch(now); c.visitor != nil && c.Awake() {
-		c.revisitInTunnel(now)
 		c.visitor.LostTouch(now)
 		c.planner.Reset(now)
 	}

@@ -6,14 +6,18 @@ import "kestrel.example/skein/internal/base/mono"
 // are really down, a second wait for them can take the rest of a short wake.
 const linkAnyway = 4
 
-// revisitInTunnel has a member go back to its visit when its tunnel has opened.
+// revisitInTunnel has a member begin its visit again when its tunnel has opened.
 //
 // On a slow line a tunnel takes longer to open than a visitor waits for its keepers. The member has then turned to the mesh
 // only because none of its packets could leave. If it stayed there, the traffic of its new links would queue in the tunnel
 // in front of the keepers' answers, and a short wake would end before those came.
 func (c *Channel) revisitInTunnel(now mono.Time) {
+	if c.node.mesh.Stall() == 0 || c.visitor == nil || !c.Awake() {
+		return
+	}
 	gaveUpEarly := !c.onVisit && c.wokeAt != 0 && now.Sub(c.wokeAt) < longestVisit && len(c.peers()) == 0 && c.visitor.Stuck()
-	if c.node.mesh.Stall() == 0 || !gaveUpEarly || c.appStays || c.needsMesh() {
+	c.visitor.Restart(now)
+	if !gaveUpEarly || c.appStays || c.needsMesh() {
 		return
 	}
 	draw := c.node.rand.IntN(linkAnyway)
@@ -21,7 +25,5 @@ func (c *Channel) revisitInTunnel(now mono.Time) {
 		return
 	}
 	c.onVisit = true
-	c.visitor.Sleep(now) // so that the looks begin again, and forget that they were stuck
-	c.visitor.Wake(now)
 	c.node.placeGroups(now)
 }

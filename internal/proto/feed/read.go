@@ -83,6 +83,10 @@ func (d *read) takeFrame(now mono.Time, kind frameKind, content []byte) error {
 		d.reader.enqueue(d, content)
 	case frameLong:
 		d.long, d.storeAt = fields.ID(), now.Add(storeEvery)
+		// A bundle that the member has adds nothing to its log, and may outlast every wake. So the next read begins after it.
+		if !d.ended && d.slice == nil && d.reader.config.Member.Holds(d.long) {
+			d.reader.lastBatch(d).position = d.long
+		}
 		if offset := fields.Count(wire.MaxBundle); offset > 0 {
 			id, start := d.reader.config.Member.Partial()
 			if d.resumed = start; id != d.long || len(start) != offset {

@@ -144,7 +144,7 @@ func (v *Visitor) dealWith(now mono.Time, seat int, named []wire.ID) {
 	}
 	lacksMore := slices.ContainsFunc(named, func(id wire.ID) bool { return !among(d.said.named, id) })
 	if lacksMore && len(d.heard.next) == 0 {
-		d.from, s.bytes = wire.ID{}, smallestPage
+		d.from, s.bytes = v.member.Thin().Positions[seat].Tray, smallestPage
 	}
 	settled := those(slices.Concat(v.tips, d.said.named), v.member.Settled)
 	switch {
@@ -227,11 +227,24 @@ func (v *Visitor) borrowedPart(seat int, id wire.ID) (place int, had []byte) {
 	return seat, nil
 }
 
+// storeTray stores where a tray goes on. Loans that are parked stay in it, so a wake that began at its start might get only those.
+func (v *Visitor) storeTray(seat int, a loanAnswer) {
+	if v.dealings[seat].said.bytes == 0 {
+		return
+	}
+	var next wire.ID
+	if len(a.next) > 0 {
+		next = a.next[0]
+	}
+	v.noteThin(func(t *folder.Thin) { t.Positions[seat].Tray = next })
+}
+
 func (v *Visitor) takeBorrowed(seat int, a loanAnswer) {
 	d := &v.dealings[seat]
 	if len(a.next) > 0 {
 		d.from = a.next[0]
 	}
+	v.storeTray(seat, a)
 	if next := a.part; next.length > 0 {
 		var stored folder.Part
 		place, had := v.borrowedPart(seat, next.id)

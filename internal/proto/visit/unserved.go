@@ -1,0 +1,41 @@
+package visit
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// Keepers may have lost a channel, or have too little uplink for its backlog. The member then needs links, and it takes a
+// good part of a short wake to find that out. So it stores the finding, and its next wakes link at once, beside their looks.
+
+// lineProbe uses the requests for helpers to tell slow keepers from a slow line.
+type lineProbe struct {
+	call *session.Call // or nil
+	// cells is how many packets of streams the node had got when the call was made.
+	cells uint64
+}
+
+// reviewUnserved follows tickReading.
+func (v *Visitor) reviewUnserved(now mono.Time) {
+	// The visitors of a large or busy channel would jam its mesh, so they wait for helpers.
+	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && !v.reader.Slicing() && !v.streams && !v.member.Crowd()
+	if v.current || v.channelLost() || trickles {
+		v.noteThin(func(t *folder.Thin) { t.Unserved = !v.current })
+	}
+}
+
+// lineWasIdle reports whether a request for helpers has just ended, and no packet of a stream has come in its whole round trip.
+// On a thin line the answer would have waited behind some.
+func (v *Visitor) lineWasIdle(now mono.Time) bool {
+	var call *session.Call
+	if v.referral != nil {
+		call = v.referral.call
+	}
+	last := v.probe
+	if call == last.call {
+		return false
+	}
+	v.probe = lineProbe{call, v.Sessions.Line(now).Cells}
+	return last.call != nil && last.cells == v.probe.cells
+}
