@@ -6,7 +6,6 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,12 +79,14 @@ func newFront(g *Group, port udp.Port) *front {
 }
 
 func (f *front) readPackets() {
+	var turns yielder
 	for failing := false; ; {
 		datagrams, waited, err := f.port.ReadBatch()
 		switch {
 		case err == nil:
 			failing = false
 			f.serve(datagrams, waited)
+			turns.yield()
 		case errors.Is(err, net.ErrClosed):
 			return
 		case !failing: // one failure may be about one packet, so read on at once
@@ -105,12 +106,12 @@ func (f *front) serve(datagrams []udp.Datagram, waited time.Duration) {
 	f.waited.Store(int64(waited))
 	f.turn(datagrams, waited > longWait)
 	f.waited.Store(0)
-	runtime.Gosched() // a front that always has work would keep its core from the engine for 10 ms
 }
 
 func (f *front) lag() time.Duration { return time.Duration(f.waited.Load()) }
 
 func (f *front) awaitMail() {
+	var turns yielder
 	for {
 		select {
 		case <-f.group.stopping:
@@ -121,6 +122,7 @@ func (f *front) awaitMail() {
 		}
 		// While all cores are busy, as with backlogs, the Go runtime wakes the reader only every 10 ms.
 		f.serve(f.port.PollBatch())
+		turns.yield()
 	}
 }
 

@@ -147,6 +147,7 @@ func (g *Group) shakeHands() {
 
 func (g *Group) feedEngine() {
 	var work Work
+	var turns yielder
 	for {
 		select {
 		case <-g.stopping:
@@ -159,7 +160,7 @@ func (g *Group) feedEngine() {
 				work.Waited = max(work.Waited, f.lag())
 			}
 			g.config.Step(work)
-			runtime.Gosched() // the fronts that the step has woken may be waiting for this core
+			turns.yield() // the fronts that the step has woken may be waiting for this core
 		}
 	}
 }
