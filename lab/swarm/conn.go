@@ -186,14 +186,28 @@ func (c *conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 		c.gate.pass()
 		p, wait, listen := c.arrived()
 		if p != nil {
-			n, from := copy(into, p.bytes[headerSize:][:p.size]), p.from
-			spareParcels.Put(p)
+			n, from := p.open(into)
 			return n, from, nil
 		}
 		if c.socket.Wait(wait, listen) != nil {
 			return 0, netip.AddrPort{}, net.ErrClosed
 		}
 	}
+}
+
+// Poll reads a packet if one has got through, so that a keeper reads in batches as it does from a real socket.
+func (c *conn) Poll(into []byte) (size int, from netip.AddrPort, ok bool) {
+	p, _, _ := c.arrived()
+	if p != nil {
+		size, from = p.open(into)
+	}
+	return size, from, p != nil
+}
+
+// open copies the packet out, and recycles the parcel.
+func (p *parcel) open(into []byte) (size int, from netip.AddrPort) {
+	defer spareParcels.Put(p)
+	return copy(into, p.bytes[headerSize:][:p.size]), p.from
 }
 
 // arrived returns a packet that has got through, or else how to wait for one.
