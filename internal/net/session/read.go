@@ -19,6 +19,9 @@ import (
 //
 // They use the session's keys. Their numbers are counted apart from the session's own, so their nonces begin with 1, not 0.
 
+// keeperFloor is the least window of a keeper, in cells. It carries 1,000 messages a second from a sibling that answers a second late.
+const keeperFloor = 256
+
 // transfers is an endpoint's part in reads, at both ends.
 type transfers struct {
 	reader *transfer.Reader
@@ -126,6 +129,9 @@ func (c *caller) openReads(now mono.Time) {
 			continue
 		}
 		if c.flow == nil {
+			if c.endpoint.serves() {
+				c.endpoint.reader.SetFloor(keeperFloor)
+			}
 			c.flow = c.endpoint.reader.NewFlow(now, c.stream.trip, c.stream.output(kindRequest, c.session))
 		}
 		c.flow.Open(now, call.number, (*readingCall)(call))

@@ -166,7 +166,7 @@ func (f *Flow) measure(now mono.Time, number, previous uint32, cell []byte, sile
 	if s.prompt {
 		f.usable = min(f.usable+min(s.cells, 4)*max(w.growth, 0.5), 2*max(w.size, leastWindow))
 	} else {
-		f.usable = max(min(f.usable, float64(g.outstanding)*float64(fresh)/float64(age)), leastWindow)
+		f.usable = max(min(f.usable, float64(g.outstanding)*float64(fresh)/float64(age)), leastWindow, w.floor)
 	}
 	w.arrived(now, s)
 }

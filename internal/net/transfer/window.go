@@ -44,6 +44,8 @@ const (
 // the line loses when it is not full.
 type window struct {
 	size, growth float64
+	// floor is the least size, whatever the delay and the loss.
+	floor float64
 	// binding is false while something else limits the flows, such as slow servers or sinks. The window then does not grow.
 	binding bool
 	// queue and trip are those of recent cells, smoothed.
@@ -93,11 +95,15 @@ func newWindow() window {
 	return window{size: firstWindow, activeAt: mono.LongAgo, loss: newLossDetector()}
 }
 
+// SetFloor keeps the window from shrinking under so many cells. It is for a node whose line has room to spare, so that any delay
+// comes from busy processors. A smaller window would not shorten that delay.
+func (r *Reader) SetFloor(cells int) { r.window.floor = float64(cells) }
+
 // resume restarts the window if it has been idle.
 func (w *window) resume(now mono.Time) {
 	if now.Sub(w.activeAt) > idleTime+4*w.round() {
 		w.loss.restart()
-		*w = window{size: min(max(w.size, leastWindow), restartWindow), growth: firstGrowth, drainAt: now.Add(drainEvery), loss: w.loss}
+		*w = window{size: max(min(max(w.size, leastWindow), restartWindow), w.floor), floor: w.floor, growth: firstGrowth, drainAt: now.Add(drainEvery), loss: w.loss}
 	}
 	w.activeAt = now
 }
@@ -225,13 +231,13 @@ func (w *window) isOutage(lost uint32, silence time.Duration) bool {
 
 // cut sets the window a little under the size that just fills the line.
 func (w *window) cut(now mono.Time, filling float64) {
-	w.size = max(cutFactor*filling, min(leastPace*w.trip.Seconds(), leastWindow))
+	w.size = max(cutFactor*filling, min(leastPace*w.trip.Seconds(), leastWindow), w.floor)
 	w.growth, w.steadyAt, w.drainAt = leastGrowth, now.Add(w.round()*5/4), now.Add(max(drainEvery, 16*w.round()))
 	w.loss.relearn(w.size)
 }
 
 // resize takes the window under leastWindow only if it is there already.
-func (w *window) resize(size float64) { w.size = min(max(size, min(w.size, leastWindow)), maxWindow) }
+func (w *window) resize(size float64) { w.size = min(max(size, min(w.size, leastWindow), w.floor), maxWindow) }
 
 // holdBack returns for how long the pace may keep a server from using its credit, in a window under leastWindow.
 func (w *window) holdBack(trip time.Duration) time.Duration {
