@@ -124,7 +124,7 @@ func (r *Reader) choose(now mono.Time, gaps []wire.ID) (next *holder, waits, bus
 		}
 		if now < readyAt {
 			waits, busy, r.due = true, busy || h.busy, min(r.due, readyAt)
-		} else if next == nil || r.read != nil && r.read.holder == h {
+		} else if next == nil || r.last == h {
 			next = h
 		}
 	}

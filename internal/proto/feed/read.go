@@ -58,7 +58,7 @@ func (d *read) Write(now mono.Time, p []byte) {
 		r.refused(now, d, Refusal{})
 		return
 	}
-	if d.atEnd = d.atEnd && !d.decoder.inFrame; d.long != (wire.ID{}) && now >= d.storeAt && r.followed == nil {
+	if d.atEnd = d.atEnd && !d.decoder.inFrame; d.long != (wire.ID{}) && now >= d.storeAt && r.followed == nil && !r.Late {
 		d.storeAt = now.Add(storeEvery)
 		d.storePartial()
 	}

@@ -81,11 +81,15 @@ type Reader struct {
 	// Interval, unless 0, has a follower read all that is new at that interval. That takes full packets, no parity and few
 	// commits, and so far less CPU than a standing read does.
 	Interval time.Duration
+	// Late is true while the node is short of CPU. A slow read is then its own fault.
+	Late bool
 
 	config  Config
 	keepers []*holder
 	helpers []*holder
 	read    *read // or nil
+	// last is the holder of the last read. Another may have logged in another order, so a change risks a gap.
+	last *holder
 	slicing
 	// followed, unless nil, is the keeper whose stream is to stay open. It is not opened before followAt.
 	followed *holder
@@ -141,6 +145,9 @@ func (r *Reader) Source() fleet.Keeper {
 
 // Pause ends the read. The next Tick opens another. The bundles that have arrived still go to the member.
 func (r *Reader) Pause() {
+	if r.read != nil && r.Late {
+		r.read.storePartial()
+	}
 	r.closeRead()
 	r.endSlices()
 	r.takeNext()
@@ -194,7 +201,7 @@ func (r *Reader) Lag(now mono.Time) time.Duration {
 // Stalled reports whether the keepers are busy and the reader knows no helper, or its node's reads have brought only a trickle.
 func (r *Reader) Stalled(now mono.Time) bool {
 	d, intake := r.read, r.config.Intake
-	if d == nil || d.atEnd || d.ended || intake.Room() == 0 {
+	if d == nil || d.atEnd || d.ended || r.Late || intake.Room() == 0 {
 		return r.starved
 	}
 	flowing := now.Sub(d.openedAt) - 2*r.config.Sessions.Trip()
@@ -203,7 +210,7 @@ func (r *Reader) Stalled(now mono.Time) bool {
 
 // outruns reports whether the keepers give the reader less than its line could take.
 func (r *Reader) outruns(now mono.Time) bool {
-	return r.Stalled(now) && (r.starved || !r.congested(now))
+	return !r.Late && r.Stalled(now) && (r.starved || !r.congested(now))
 }
 
 // congested reports whether the line or the network is full. Further holders would then only add to its queue.
@@ -350,7 +357,7 @@ func (r *Reader) open(now mono.Time, h *holder) {
 	q.Once = r.Interval > 0
 	d.atEnd = len(wanted) == 0 && !q.Once // it only follows, and nothing is known to be on its way
 	r.noteRequest(now, h, wanted)
-	r.read = d
+	r.read, r.last = d, h
 	r.call(now, d, &q)
 }
 
@@ -420,7 +427,9 @@ func (r *Reader) closeRead() {
 		return
 	}
 	r.config.Sessions.Cancel(d.call)
-	d.storePartial()
+	if !r.Late {
+		d.storePartial()
+	}
 	if r.read = nil; !d.ended && !d.atEnd {
 		d.holder.asked = nil
 	}
