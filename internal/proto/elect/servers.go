@@ -3,6 +3,7 @@ package elect
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
@@ -19,6 +20,18 @@ func (e *Election) serves(p *mesh.Peer) bool {
 	}
 	_, public := e.Member.Address()
 	return public && e.Server
+}
+
+// serverCost is far under any phone's, and each seat's beats the next one's.
+func (e *Election) serverCost(p *mesh.Peer) time.Duration {
+	key := e.self()
+	if p != nil {
+		key = p.Key
+	}
+	if e.Seat == nil {
+		return 0
+	}
+	return time.Duration(max(e.Seat(key), 0))
 }
 
 // Serving reports whether this member is a server in the crew.

@@ -28,7 +28,7 @@ func (e *Election) cost(now mono.Time, p *mesh.Peer) time.Duration {
 	case p == nil && (e.declines() || e.Member.Stalled()) || p != nil && e.replacedLately(now, p):
 		return frame.MaxDelay
 	case e.serves(p):
-		return 0
+		return e.serverCost(p)
 	case p == nil && !public:
 		trip *= 3 // for the hops that each hand-over takes
 	case p == nil:

@@ -22,6 +22,8 @@ const copyingLinger = 3 * time.Second
 type copying struct {
 	reader *feed.Reader // nil while nothing is copied
 	until  mono.Time
+	// forward is the last call that has passed deposits to the packer, or nil.
+	forward *session.Call
 }
 
 // Copy gets the heads of a sibling, and all that they follow. It reports false if an earlier call has ended without them.
@@ -32,13 +34,19 @@ func (c *Channel) Copy(sibling fleet.Keeper, heads []wire.ID) (hopeful bool) {
 	return hopeful
 }
 
-// FollowPacker reads the log of the first sibling that answers, as it grows. A deposit is kept once a second keeper has its bundle.
-func (c *Channel) FollowPacker() {
-	for _, k := range c.config.Seats.List().Seats(c.config.ID) {
-		if k.Key != c.config.Keeper.Key() && !c.config.Calls.Failing(session.Server(k)) {
-			c.needReader().Follow(c.member.Now(), k)
-			return
-		}
+// FollowPacker reads the log of the first sibling that answers, as it grows, and forwards it the deposits that it lacks.
+// A deposit is kept once a second keeper has its bundle.
+func (c *Channel) FollowPacker(lacking []*wire.Bundle) {
+	now, self, seats := c.member.Now(), c.config.Keeper.Key(), c.config.Seats.List().Seats(c.config.ID)
+	at := slices.IndexFunc(seats[:], func(k fleet.Keeper) bool { return k.Key != self && !c.config.Calls.Failing(session.Server(k)) })
+	if at < 0 {
+		return
+	}
+	c.needReader().Follow(now, seats[at])
+	if len(lacking) > 0 {
+		c.config.Calls.Cancel(c.forward)
+		c.forward = visit.ForwardCall(c.config.Secret, self, seats[at], lacking)
+		c.config.Calls.Call(now, c.forward)
 	}
 }
 
@@ -91,6 +99,10 @@ func (c *Channel) tickCopying(now mono.Time) {
 }
 
 func (c *Channel) stopCopying() {
+	if c.forward != nil {
+		c.config.Calls.Cancel(c.forward)
+		c.forward = nil
+	}
 	if c.reader != nil {
 		c.reader.Close()
 		c.reader = nil

@@ -11,7 +11,8 @@ import (
 
 // In a busy channel the first live seat packs all deposits, so that the log is one chain and each message is in it once. The
 // other seats read that chain, and hold their copies of the deposits until it brings them. Lateness is no reason for them to
-// pack: they do so only on evidence that the first seat is gone, or does not have a message. If two do pack one, IDs remove the duplicate.
+// pack. They forward a message that the first seat evidently lacks, and pack only if that seat is gone or ignores it. If two do
+// pack one, IDs remove the duplicate.
 
 const (
 	// The packer gathers deposits for half a round trip, within these bounds.
@@ -33,6 +34,8 @@ const (
 	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
+	// Such messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
+	forwardEvery, forwardBytes = 500 * time.Millisecond, 128 << 10
 )
 
 // Publisher is what a Packer needs of its channel.
@@ -56,11 +59,17 @@ type Packer struct {
 	crowdedUntil mono.Time
 	// Another node last packed one of them at othersAt. The latest that any other has packed came at othersUpTo.
 	othersAt, othersUpTo mono.Time
+	// None is forwarded before forwardAt.
+	forwardAt mono.Time
+	// The keeper does not count as the first live seat before leadsFrom.
+	leadsFrom mono.Time
 }
 
 type deposit struct {
 	*wire.Bundle
-	at mono.Time
+	// at is when it came, or was forwarded.
+	at        mono.Time
+	forwarded bool
 }
 
 // Turn is what decides when a keeper packs.
@@ -68,6 +77,8 @@ type Turn struct {
 	Seat int
 	// First is true if no earlier seat is heard from, and Behind while the keeper reads what a sibling has logged.
 	First, Behind bool
+	// Carries is true if the keeper also packs deposits as the carrier, which it usually does sooner.
+	Carries bool
 	// Trip is the channel's round trip. Syncing is true while the keeper's last bundle is on its way to the disk.
 	Trip    time.Duration
 	Syncing bool
@@ -98,6 +109,15 @@ func (p *Packer) Crowded(now mono.Time) bool {
 	return now < p.crowdedUntil
 }
 
+// Leads reports whether the keeper is the first live seat. Acts is true if no earlier seat is heard from just now, and lag is as in
+// a Turn. Keepers that are late hear from each other only now and then, so a short silence does not count.
+func (p *Packer) Leads(now mono.Time, acts bool, lag time.Duration) bool {
+	if !acts {
+		p.leadsFrom = now.Add(lagSlack * lag)
+	}
+	return acts && now >= p.leadsFrom
+}
+
 // Add takes a visitor's messages.
 func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
@@ -105,7 +125,7 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	}
 	for _, b := range messages {
 		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
-			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{b, now}), true
+			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{Bundle: b, at: now}), true
 		}
 	}
 }
@@ -124,11 +144,14 @@ func (p *Packer) Deadline() mono.Time {
 // Waits reports whether any deposit does.
 func (p *Packer) Waits() bool { return len(p.unpacked) > 0 }
 
-// Tick publishes as many as one bundle holds, once the oldest is due.
-func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
+// Tick publishes as many as one bundle holds, once the oldest is due. It returns those that are to be forwarded to the packer.
+func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*wire.Bundle) {
 	wait := min(max(leastPackWait, turn.Trip/2), longestPackWait)
+	if turn.Carries {
+		wait = longestPackWait
+	}
 	if p.packAt = now.Add(wait / 4); turn.Syncing {
-		return
+		return nil
 	}
 	p.drop(func(d deposit) bool {
 		logged := channel.Logged(d.ID)
@@ -137,18 +160,7 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
 		}
 		return logged
 	})
-	var messages []*wire.Bundle
-	taken, bytes, cites := map[wire.ID]bool{}, 0, 0
-	unmet := func(id wire.ID) bool { return !taken[id] && !channel.Logged(id) }
-	for _, d := range p.unpacked {
-		full := bytes+len(d.Raw) > wire.MaxText/2 || cites+1+len(d.Cites) > wire.MaxMessages
-		if full || !p.isOwn(now, turn, d) || len(messages) == 0 && now.Sub(d.at) < wait {
-			break
-		}
-		if !slices.ContainsFunc(d.Cites, unmet) {
-			messages, taken[d.ID], bytes, cites = append(messages, d.Bundle), true, bytes+len(d.Raw), cites+1+len(d.Cites)
-		}
-	}
+	messages, taken := p.gather(now, turn, wait, channel)
 	if len(messages) > 0 && !channel.Pack(messages) {
 		p.unpacked, p.ids = nil, nil
 	}
@@ -160,16 +172,63 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) {
 		}
 		return overdue || taken[d.ID]
 	})
+	return p.takePassedBy(now, turn)
+}
+
+// gather returns the messages of the next bundle, and their IDs. It returns none until the oldest has waited so long.
+func (p *Packer) gather(now mono.Time, turn Turn, wait time.Duration, channel Publisher) (messages []*wire.Bundle, taken map[wire.ID]bool) {
+	taken = map[wire.ID]bool{}
+	named, bytes := map[wire.ID]bool{}, 0 // most messages cite the same heads
+	unmet := func(id wire.ID) bool { return !named[id] && !channel.Logged(id) }
+	for _, d := range p.unpacked {
+		full := bytes+len(d.Raw) > wire.MaxText/2 || len(named)+1+len(d.Cites) > wire.MaxMessages
+		if full || len(messages) == 0 && !d.forwarded && now.Sub(d.at) < wait {
+			break
+		}
+		if !p.isOwn(now, turn, d) || slices.ContainsFunc(d.Cites, unmet) {
+			continue
+		}
+		for _, id := range d.Cites {
+			named[id] = true
+		}
+		messages, taken[d.ID], named[d.ID], bytes = append(messages, d.Bundle), true, true, bytes+len(d.Raw)
+	}
+	return messages, taken
+}
+
+// takePassedBy returns the deposits that the packer lacks and has yet to be sent, as many as one call holds.
+func (p *Packer) takePassedBy(now mono.Time, turn Turn) (messages []*wire.Bundle) {
+	if turn.First || now < p.forwardAt {
+		return nil
+	}
+	bytes := 0
+	for i := range p.unpacked {
+		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && p.passed(turn, *d) {
+			d.at, d.forwarded, p.forwardAt = now, true, now.Add(forwardEvery)
+			messages, bytes = append(messages, d.Bundle), bytes+len(d.Raw)
+		}
+	}
+	return messages
+}
+
+// passed reports whether the packer has packed a message that came well after d.
+func (p *Packer) passed(turn Turn, d deposit) bool {
+	return !turn.Behind && p.othersUpTo.Sub(d.at) > turn.patience(passedBy)
+}
+
+// patience lengthens a wait for evidence by the keeper's lag and its seat.
+func (t Turn) patience(wait time.Duration) time.Duration {
+	return time.Duration(max(1, t.Seat)) * (wait + lagSlack*t.Lag)
 }
 
 // isOwn reports whether this keeper is the one to pack a deposit.
 func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 	slack := lagSlack * turn.Lag
-	if turn.First && (turn.Seat == 0 || now.Sub(p.othersAt) >= takeOverWait+slack && now.Sub(d.at) >= slack) {
+	if turn.First && (turn.Seat == 0 || turn.Carries || now.Sub(p.othersAt) >= takeOverWait+slack && now.Sub(d.at) >= slack) {
 		return true
 	}
-	place := time.Duration(max(1, turn.Seat))
-	return !turn.Behind && (p.othersUpTo.Sub(d.at) > place*(passedBy+slack) || now.Sub(max(p.othersAt, d.at)) > place*(idleFor+slack))
+	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(idleFor)
+	return idle || (d.forwarded || turn.First) && p.passed(turn, d)
 }
 
 func (p *Packer) drop(goes func(deposit) bool) {
