@@ -17,8 +17,8 @@ type poll struct {
 	// since is when it began, or last got further. Stuck is true once it has got nowhere for all of patience, or cannot.
 	since mono.Time
 	stuck bool
-	// longStuck is true once it has got nowhere for crowdPatience.
-	longStuck bool
+	// longStuck is true once it has got nowhere for crowdPatience, or while too few keepers answer at all. Young is true before crowdSilence.
+	longStuck, young bool
 }
 
 // voter is one keeper's part in a poll.
@@ -83,10 +83,11 @@ func (p *poll) willing(g *guest) (willing int) {
 
 // judge finds out whether the poll is stuck.
 func (p *poll) judge(now mono.Time, g *guest) {
-	if p.stuck = p.stuck || p.willing(g) < fleet.Quorum || now.Sub(p.since) >= patience; !p.stuck {
+	silent, waited := p.willing(g) < fleet.Quorum, now.Sub(p.since)
+	p.stuck = p.stuck || silent || waited >= patience
+	p.longStuck, p.young = silent || waited >= crowdPatience, waited < crowdSilence
+	if !p.longStuck || p.young {
 		g.tickBy(now.Add(checkEvery))
-	} else if p.longStuck = now.Sub(p.since) >= crowdPatience; !p.longStuck {
-		g.tickBy(p.since.Add(crowdPatience))
 	}
 }
 
