@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -15,10 +14,6 @@ const shortestStrain, longestStrain = 10 * time.Second, 5 * time.Minute
 // For lagMemory after a shortage, the member reads the feed at intervals: of intervalLags times its lag, within these bounds.
 const lagMemory, intervalLags, shortestInterval, longestInterval = 4 * time.Second, 4, 500 * time.Millisecond, 3 * time.Second
 
-// Keepers may be silent because the mesh takes the processors that they share with it. So a member of a crowd gives silent keepers
-// keepersTurn, and then its neighbours neighboursTurn, for as long as the strain and the silence last.
-const keepersTurn, neighboursTurn = time.Minute, 20 * time.Second
-
 // Strain remembers that a member has been unable to keep up. The zero value remembers nothing.
 type Strain struct {
 	until mono.Time
@@ -26,15 +21,11 @@ type Strain struct {
 	// The member last lagged by lag at notedAt.
 	notedAt mono.Time
 	lag     time.Duration
-	// silentSince is when the keepers stopped serving a strained member, or 0.
-	silentSince mono.Time
 }
 
 // Note says that the member cannot keep up just now. A strain that returns soon after the last one ended is remembered for twice as long.
 func (s *Strain) Note(now mono.Time, lag time.Duration, random *rand.Rand) {
-	if s.notedAt, s.lag = now, lag; !s.Holds(now) {
-		s.BeginKeepersTurn()
-	}
+	s.notedAt, s.lag = now, lag
 	switch {
 	case s.Holds(now):
 	case s.until != 0 && now.Sub(s.until) < longestStrain:
@@ -60,18 +51,11 @@ func (s *Strain) Interval(now mono.Time) time.Duration {
 	return min(max(shortestInterval, intervalLags*s.lag), longestInterval)
 }
 
-// AwaitsKeepers reports whether a strained member is to go on waiting for its keepers. Served is true while they answer.
-func (s *Strain) AwaitsKeepers(now mono.Time, served bool) bool {
-	if served {
-		s.BeginKeepersTurn()
-		return true
-	}
-	s.silentSince = cmp.Or(s.silentSince, now)
-	return now.Sub(s.silentSince)%(keepersTurn+neighboursTurn) < keepersTurn
-}
+// AwaitsKeepers reports whether a strained member is to go on waiting for its keepers, which it does while they answer.
+func (*Strain) AwaitsKeepers(_ mono.Time, served bool) bool { return served }
 
-// BeginKeepersTurn forgets how long the keepers have been silent.
-func (s *Strain) BeginKeepersTurn() { s.silentSince = 0 }
+// BeginKeepersTurn does nothing.
+func (*Strain) BeginKeepersTurn() {}
 
 // Holds reports whether the member is to stay with the feed.
 func (s *Strain) Holds(now mono.Time) bool { return now < s.until }
