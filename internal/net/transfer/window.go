@@ -237,7 +237,9 @@ func (w *window) cut(now mono.Time, filling float64) {
 }
 
 // resize takes the window under leastWindow only if it is there already.
-func (w *window) resize(size float64) { w.size = min(max(size, min(w.size, leastWindow), w.floor), maxWindow) }
+func (w *window) resize(size float64) {
+	w.size = min(max(size, min(w.size, leastWindow), w.floor), maxWindow)
+}
 
 // holdBack returns for how long the pace may keep a server from using its credit, in a window under leastWindow.
 func (w *window) holdBack(trip time.Duration) time.Duration {
