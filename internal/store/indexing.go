@@ -103,7 +103,7 @@ func (s *Store) catchUpPostIndex() {
 // mergeDue reports whether the sealed segments after the tables have reached some multiple of their bounds.
 func (s *Store) mergeDue(times int) bool {
 	unindexed, posts := s.segments[s.indexed():s.sealed], 0
-	if len(unindexed) == 0 || unindexed[len(unindexed)-1].Number == s.posts.failedAt {
+	if s.options.NoPostIndex || len(unindexed) == 0 || unindexed[len(unindexed)-1].Number == s.posts.failedAt {
 		return false
 	}
 	for _, g := range unindexed {

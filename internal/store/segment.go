@@ -16,6 +16,8 @@ type segment struct {
 	logfile.Summary
 	table *logfile.Table // nil if the index serves instead
 	log   framed.Tail    // open until the segment is closed and durable
+	// logName is that of the log's file, once a commit has needed it.
+	logName string
 	// heads holds the heads at its end, from its closing until a later segment is sealed.
 	heads []wire.ID
 	// lost is true if neither its index nor its log says what it holds.
@@ -36,6 +38,13 @@ func (s *Store) files() framed.Dir { return framed.Dir{FS: s.fs, Path: s.dir} }
 func (s *Store) path(name string) string { return s.files().Join(name) }
 
 func (s *Store) name(number uint64, suffix string) string { return s.files().Numbered(number, suffix) }
+
+func (s *Store) logNameOf(g *segment) string {
+	if g.logName == "" {
+		g.logName = s.name(g.Number, logfile.LogSuffix)
+	}
+	return g.logName
+}
 
 // rank returns the place in segments of the one with that number.
 func (s *Store) rank(number uint64) int { return int(number - s.segments[0].Number) }

@@ -24,7 +24,10 @@ func (n *Node) openFolder() (err error) {
 	var stored []folder.Files
 	n.folder, stored, err = housekeeping.Open(housekeeping.Config{
 		FS: config.FS, Journal: config.Journal, Key: n.key, Rand: config.Rand, Commits: n.commits, Budget: n.budget,
-		Store: store.Options{Author: n.Key(), Codec: config.Codec, Wall: config.Wall, Steady: config.Steady, Boot: config.Boot, Reserve: config.Reserve},
+		Store: store.Options{
+			Author: n.Key(), Codec: config.Codec, Wall: config.Wall, Steady: config.Steady, Boot: config.Boot, Reserve: config.Reserve,
+			WriteBehind: config.Server, NoPostIndex: config.Server && config.Gateway == nil, // a keeper looks for repeats only so as not to push them
+		},
 	}, config.Synced)
 	if err != nil {
 		return err
