@@ -3,28 +3,54 @@ package agenda
 
 import (
 	"cmp"
+	"container/heap"
 	"iter"
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/base/ranked"
 )
 
 // Entry is one owner's deadline. The owner keeps it, and must not copy it while it is enrolled.
 type Entry[T any] struct {
-	ranked.Place
 	owner T
 	due   mono.Time
+	// place is its index in the heap, unless it is never due.
+	place int
 	// number counts enrolments from 1, and is 0 outside an agenda.
 	number uint64
 }
 
-// Before implements ranked.Item.
-func (e *Entry[T]) Before(other *Entry[T]) bool { return e.due < other.due }
+// slots is a heap.Interface. Each slot repeats its entry's deadline. The entries lie inside thousands of channels, so
+// reading it there would miss the processor's cache at every comparison.
+type slots[T any] []slot[T]
+
+type slot[T any] struct {
+	due   mono.Time
+	entry *Entry[T]
+}
+
+func (h *slots[T]) Len() int           { return len(*h) }
+func (h *slots[T]) Less(i, j int) bool { return (*h)[i].due < (*h)[j].due }
+
+func (h *slots[T]) Swap(i, j int) {
+	s := *h
+	s[i], s[j] = s[j], s[i]
+	s[i].entry.place, s[j].entry.place = i, j
+}
+
+func (h *slots[T]) Push(entry any) {
+	e := entry.(*Entry[T])
+	e.place, *h = len(*h), append(*h, slot[T]{e.due, e})
+}
+
+func (h *slots[T]) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
 
 // Agenda holds one deadline for each owner. The zero value is empty.
 type Agenda[T any] struct {
-	heap     ranked.Queue[*Entry[T]]
+	heap     slots[T]
 	enrolled uint64
 	spare    []*Entry[T]
 }
@@ -37,7 +63,7 @@ func (a *Agenda[T]) Enrol(e *Entry[T], owner T) {
 
 // Remove takes an owner out. Its deadlines are ignored until it is enrolled again.
 func (a *Agenda[T]) Remove(e *Entry[T]) {
-	a.heap.Remove(e)
+	a.Set(e, mono.Never)
 	*e = Entry[T]{}
 }
 
@@ -46,10 +72,15 @@ func (a *Agenda[T]) Set(e *Entry[T], due mono.Time) {
 	if e.number == 0 || due == e.due {
 		return
 	}
-	if e.due = due; due == mono.Never {
-		a.heap.Remove(e)
-	} else {
-		a.heap.Set(e)
+	listed := e.due != mono.Never
+	switch e.due = due; {
+	case due == mono.Never:
+		heap.Remove(&a.heap, e.place)
+	case listed:
+		a.heap[e.place].due = due
+		heap.Fix(&a.heap, e.place)
+	default:
+		heap.Push(&a.heap, e)
 	}
 }
 
@@ -70,8 +101,8 @@ func (a *Agenda[T]) Due(now mono.Time) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		due := a.spare
 		for a.spare = nil; a.Next() <= now; {
-			due = append(due, a.heap[0])
-			a.Set(a.heap[0], mono.Never)
+			due = append(due, a.heap[0].entry)
+			a.Set(a.heap[0].entry, mono.Never)
 		}
 		slices.SortFunc(due, func(x, y *Entry[T]) int { return cmp.Compare(x.number, y.number) })
 		for _, e := range due {

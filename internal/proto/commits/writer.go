@@ -8,7 +8,6 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/recovery"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -163,7 +162,7 @@ func (w *Writer) headsToNote(amended bool) ([]wire.ID, bool) {
 	if !due || !amended && w.settingsErr != nil && r.Running() {
 		return nil, false
 	}
-	return recovery.Highest(folder.MaxHeads, heads), true
+	return slices.Clone(heads[max(0, len(heads)-folder.MaxHeads):]), true
 }
 
 func (w *Writer) finish(p *part) {
