@@ -26,7 +26,7 @@ func (n *Node) openFronts(wall func() time.Time) (err error) {
 		return err
 	}
 	n.fronts = front.New(front.Config{
-		Key: n.engine.PrivateKey(), Ports: ports, Board: n.engine.Board(), Rate: n.engine.SessionsRate(),
+		Key: n.engine.PrivateKey(), Ports: ports, Board: n.engine.Board(), Codec: n.engine.Codec(), Rate: n.engine.SessionsRate(),
 		Now: n.alarm.now, Wall: wall, Step: n.serveFronts, ChecksWait: n.jobs.waited, Log: n.log,
 	})
 	n.socket.conn = frontedConn{n.socket.conn, n.fronts}
@@ -36,7 +36,7 @@ func (n *Node) openFronts(wall func() time.Time) (err error) {
 func (n *Node) serveFronts(work front.Work) {
 	n.step(func(e *engine.Node, now mono.Time) {
 		e.Waited(now, work.Waited)
-		e.ServeFronts(now, work.Notes, work.Requests, work.CallsBack, n.fronts.Unsent())
+		e.ServeFronts(now, work.Notes, work.Requests, work.Deposits, work.CallsBack, n.fronts.Unsent())
 		for _, d := range work.Datagrams {
 			e.Receive(now, d.Addr, n.socket.arrived(d.Addr, d.Data))
 		}

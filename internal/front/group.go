@@ -24,6 +24,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/net/udp"
 	"kestrel.example/skein/internal/proto/visit"
@@ -34,6 +35,8 @@ type Work struct {
 	// Datagrams are as they came from the socket, and may be overwritten.
 	Datagrams []udp.Datagram
 	Requests  []session.Request
+	// Deposits holds the further requests, which have been checked.
+	Deposits []*visit.Precheck
 	// CallsBack are those of [session.Request.Back].
 	CallsBack []func(mono.Time)
 	// Notes must be delivered before the requests.
@@ -48,6 +51,7 @@ type Config struct {
 	// Ports has one for each front. The group's owner closes their socket.
 	Ports []udp.Port
 	Board *visit.Board
+	Codec wire.Codec
 	// Rate is how many bytes a second all the fronts together may send. Only streams wait for that budget.
 	Rate float64
 	// Now and Wall are the engine's clocks.
@@ -95,6 +99,7 @@ func (g *Group) Start() {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		g.workers.Go(g.shakeHands)
+		g.workers.Go(g.checkDeposits)
 	}
 	g.workers.Go(g.feedEngine)
 	g.workers.Go(func() { g.outbox.run(g.stopping) })

@@ -49,8 +49,10 @@ func classOfRequest(request []byte) class { return light + class(visit.ClassOf(r
 type item struct {
 	datagram udp.Datagram
 	request  session.Request
-	call     func(mono.Time)
-	since    time.Time
+	// deposit holds the request again, if that is checked before the engine takes it.
+	deposit *visit.Precheck
+	call    func(mono.Time)
+	since   time.Time
 }
 
 func (i *item) size() int { return len(i.datagram.Data) + len(i.request.Body) }
@@ -59,15 +61,21 @@ func (i *item) size() int { return len(i.datagram.Data) + len(i.request.Body) }
 type inbox struct {
 	// stirred has a token whenever something waits.
 	stirred chan struct{}
-	dropped atomic.Uint64
+	// uncheckedStirred is the same for unchecked.
+	uncheckedStirred chan struct{}
+	dropped          atomic.Uint64
 
 	mu     sync.Mutex
 	queues [classes][]item
 	bytes  [classes]int
 	notes  []visit.LookNote
+	// unchecked holds the items that join the queue of deposits after their checks.
+	unchecked []item
 }
 
-func newInbox() *inbox { return &inbox{stirred: make(chan struct{}, 1)} }
+func newInbox() *inbox {
+	return &inbox{stirred: make(chan struct{}, 1), uncheckedStirred: make(chan struct{}, 1)}
+}
 
 // putDatagram takes one that holds packet. While anything waits long, only another keeper can open a link.
 func (in *inbox) putDatagram(d udp.Datagram, packet []byte, ofKeeper bool) {
@@ -85,7 +93,12 @@ func (in *inbox) putDatagram(d udp.Datagram, packet []byte, ofKeeper bool) {
 }
 
 // putRequest reports whether there was room.
-func (in *inbox) putRequest(c class, r session.Request) bool { return in.put(c, item{request: r}) }
+func (in *inbox) putRequest(c class, r session.Request) bool {
+	if visit.WorthPrechecking(r) {
+		return in.put(c, item{request: r, deposit: &visit.Precheck{Request: r}})
+	}
+	return in.put(c, item{request: r})
+}
 
 // putCall takes a stream's call for more bytes. There is always room, since a stream has only a few at a time.
 func (in *inbox) putCall(call func(mono.Time)) { in.put(backlogs, item{call: call}) }
@@ -93,14 +106,27 @@ func (in *inbox) putCall(call func(mono.Time)) { in.put(backlogs, item{call: cal
 func (in *inbox) put(c class, i item) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if i.call == nil && (len(in.queues[c]) >= room || in.bytes[c] >= roomBytes) {
+	if i.call == nil && (in.count(c) >= room || in.bytes[c] >= roomBytes) {
 		in.dropped.Add(1)
 		return false
 	}
-	i.since = time.Now()
-	in.queues[c], in.bytes[c] = append(in.queues[c], i), in.bytes[c]+i.size()
-	signal(in.stirred)
+	i.since, in.bytes[c] = time.Now(), in.bytes[c]+i.size()
+	if i.deposit != nil {
+		in.unchecked = append(in.unchecked, i)
+		signal(in.uncheckedStirred)
+	} else {
+		in.queues[c] = append(in.queues[c], i)
+		signal(in.stirred)
+	}
 	return true
+}
+
+// count returns how many items of a class wait. The caller holds mu.
+func (in *inbox) count(c class) int {
+	if c == deposits {
+		return len(in.queues[c]) + len(in.unchecked)
+	}
+	return len(in.queues[c])
 }
 
 // putNotes copies them, or drops them if too many wait.
@@ -118,6 +144,8 @@ func (in *inbox) take(work *Work) bool {
 	clear(work.Datagrams)
 	clear(work.Requests)
 	clear(work.CallsBack)
+	clear(work.Deposits)
+	work.Deposits = work.Deposits[:0]
 	work.Datagrams, work.Requests, work.CallsBack = work.Datagrams[:0], work.Requests[:0], work.CallsBack[:0]
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -129,6 +157,8 @@ func (in *inbox) take(work *Work) bool {
 				in.dropped.Add(1)
 			case i.call != nil:
 				work.CallsBack, taken = append(work.CallsBack, i.call), taken+1
+			case i.deposit != nil:
+				work.Deposits, taken = append(work.Deposits, i.deposit), taken+1
 			case c >= light && c <= backlogs:
 				work.Requests, taken = append(work.Requests, i.request), taken+1
 			default:
@@ -139,7 +169,7 @@ func (in *inbox) take(work *Work) bool {
 			signal(in.stirred)
 		}
 	}
-	return len(work.Notes)+len(work.Requests)+len(work.Datagrams)+len(work.CallsBack) > 0
+	return len(work.Notes)+len(work.Requests)+len(work.Deposits)+len(work.Datagrams)+len(work.CallsBack) > 0
 }
 
 func (in *inbox) pop(c class) item {
@@ -155,18 +185,21 @@ func (in *inbox) shedding(c class, further time.Duration) float64 {
 	byTime := float64(in.wait(c)+further-shedFirst) / float64(shedAll-shedFirst)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	filled := max(float64(len(in.queues[c]))/room, float64(in.bytes[c])/roomBytes)
+	filled := max(float64(in.count(c))/room, float64(in.bytes[c])/roomBytes)
 	return max(byTime, (filled-0.25)/0.5)
 }
 
 // wait returns for how long the oldest item of a class has waited.
-func (in *inbox) wait(c class) time.Duration {
+func (in *inbox) wait(c class) (longest time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if len(in.queues[c]) == 0 {
-		return 0
+	if c == deposits {
+		longest = in.uncheckedWait()
 	}
-	return time.Since(in.queues[c][0].since)
+	if len(in.queues[c]) == 0 {
+		return longest
+	}
+	return max(longest, time.Since(in.queues[c][0].since))
 }
 
 // longestWait leaves out the two classes that are meant to wait.

@@ -103,6 +103,32 @@ func TestNoLookIsBehindAReceipt(t *testing.T) {
 	readers.Wait()
 }
 
+func TestAForgeryInABatchOfDepositsGetsNoReceiptAndCostsNoOtherItsOwn(t *testing.T) {
+	f, ann := StartFleet(t, ""), Found(t)
+	Check(ann.AttachFleet(Context(t), f.Pass))
+	v := newVisitor(t, f, ann, newKey())
+	channel := v.secret.Channel()
+	v.deposit(0, wire.NewSolo(channel, v.key, wire.Nonce{1}, nil, []byte("the first"))) // from now on the channel's deposits are prechecked
+	waiting := 0
+	for i := range byte(21) {
+		b, secret := wire.NewSolo(channel, v.key, wire.Nonce{1}, nil, []byte{i}), v.secret
+		forged, stranger := i%3 == 1, i%3 == 2
+		if forged {
+			b.Raw[len(b.Raw)-len(wire.Signature{})]++
+		}
+		call := visit.DepositCall(secret, wire.KeyOf(v.key), v.keepers[0], b, func(_ fleet.View, had bool, refusal fleet.Refusal) {
+			if waiting--; had == (forged || stranger) || stranger != (refusal == fleet.Barred) {
+				t.Errorf("deposit %d, forged %v and unproved %v, got the receipt %v and the refusal %d", i, forged, stranger, had, refusal)
+			}
+		})
+		if waiting++; stranger {
+			call.Request[1+len(channel)]++ // the proof follows the kind and the channel
+		}
+		v.Call(v.Now(), call)
+	}
+	Check(v.Await(v.ctx, func() bool { return waiting == 0 }))
+}
+
 func TestABanHoldsInASessionThatStandsAndInOneThatIsResumed(t *testing.T) {
 	ctx, f, mod := Context(t), StartFleet(t, ""), FoundOwned(t)
 	Check(mod.AttachFleet(ctx, f.Pass))

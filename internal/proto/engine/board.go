@@ -56,13 +56,16 @@ func (n *Node) handleVisitor(now mono.Time, request session.Request) {
 }
 
 // ServeFronts takes what a keeper's fronts have for the engine besides packets. Unsent is the bytes that wait in their sessions.
-func (n *Node) ServeFronts(now mono.Time, notes []visit.LookNote, requests []session.Request, callsBack []func(mono.Time), unsent int) {
+func (n *Node) ServeFronts(now mono.Time, notes []visit.LookNote, requests []session.Request, deposits []*visit.Precheck, callsBack []func(mono.Time), unsent int) {
 	n.now, n.reception.UnsentElsewhere = now, unsent
 	for _, note := range notes {
 		note.Deliver()
 	}
 	for _, request := range requests {
 		n.reception.Handle(now, request)
+	}
+	for _, deposit := range deposits {
+		deposit.Serve(now, n.reception)
 	}
 	for _, call := range callsBack {
 		call(now)

@@ -61,7 +61,8 @@ type Member interface {
 	Trip() time.Duration
 	// Sought returns up to so many IDs that are being searched for.
 	Sought(most int) []wire.ID
-	// TakeDeposit and RefusesDeposit are those of a visit.Shelf.
+	// TakeDeposit, TakeGenuine and RefusesDeposit are those of a visit.Shelf.
+	TakeGenuine(from wire.Key, messages []*wire.Bundle) (handed bool)
 	TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func(now mono.Time, handed bool))
 	RefusesDeposit() fleet.Refusal
 	// Intake returns the node's.

@@ -388,6 +388,15 @@ func (n *node) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func
 	n.Take(from, raws, func(now mono.Time) { done(now, false) })
 }
 
+func (n *node) TakeGenuine(from wire.Key, messages []*wire.Bundle) (handed bool) {
+	var raws [][]byte
+	for _, b := range messages {
+		raws = append(raws, b.Raw)
+	}
+	n.TakeDeposit(from, raws, false, func(mono.Time, bool) {})
+	return false
+}
+
 func (n *node) Unkept(bytes int) (messages []*wire.Bundle, _ bool) {
 	for i := 0; i < len(n.unkept) && bytes > 0; i++ {
 		messages, bytes = append(messages, n.unkept[i]), bytes-len(n.unkept[i].Raw)
