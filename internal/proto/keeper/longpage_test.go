@@ -1,0 +1,51 @@
+package keeper_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/unmet"
+)
+
+// A visitor sends a long page to one keeper at a time, and its key decides which is first.
+func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	var visitors [fleet.Seats]*member
+	for found := 0; found < fleet.Seats; {
+		m := w.attached(1)
+		w.run(5 * time.Second)
+		m.phone.Sleep(w.now)
+		if seat := m.phone.Key()[0] % fleet.Seats; visitors[seat] == nil {
+			visitors[seat], found = &m, found+1
+		}
+	}
+	chatUntil := func(done func() bool) time.Duration {
+		began := w.now
+		for ; !done() && w.now.Sub(began) < 10*time.Second; w.run(20 * time.Millisecond) {
+			ann.send("chatter")
+		}
+		return w.now.Sub(began)
+	}
+	chatUntil(func() bool { return false })
+	for seat, m := range visitors {
+		m.phone.Wake(w.now) // its first wake would link
+		ticket := m.Sync(w.now)
+		chatUntil(func() bool { return m.SyncedByKeepers(ticket) })
+		m.phone.Sleep(w.now)
+		var last wire.ID
+		for range 100 {
+			last = m.send(strings.Repeat("x", 200))
+		}
+		m.phone.Wake(w.now)
+		took := chatUntil(func() bool { return m.Kept(last) })
+		if !m.Kept(last) {
+			t.Errorf("a page for seat %d is not kept in %v", seat, took)
+		}
+		unmet.Bound(t, took < time.Second, "a page for seat %d is kept after %v, and should be within a second", seat, took)
+		m.phone.Sleep(w.now)
+	}
+}
