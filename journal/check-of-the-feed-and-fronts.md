@@ -22,9 +22,9 @@ author sends and has read, and which messages are known to be kept. It checks ea
 | The same | Simulated: 120 drawn seeds (owned, brief and attached) on a build whose keepers postpone 60% of the calls in 4 s of every 10 | Held |
 | Old and new nodes stay correct together | `feed_old_and_new_roll_under_load.py`, open and owned | Held |
 | Old folders open whole | `feed_opens_the_last_releases_folders.py`: all are killed, one in a catch-up and one with unsent messages | Held, with the same positions |
-| The fronts share nothing unguarded | Keepers built with `-race`, in three of those cases and in `pushes_run.py` | No race |
+| The fronts share nothing unguarded | Keepers built with `-race`, in three of those cases and in `pushes_run.py`. Phones too, in one case. | No race |
 
-After the fixes, and after the change that reads from several holders, all those cases were run once more and passed.
+All those cases passed again after the change that reads from several holders, and once more after the first seat became the carrier.
 
 ## Recorded runs
 
@@ -44,7 +44,7 @@ After the fixes, and after the change that reads from several holders, all those
 overlaps and never run `accept-loss`, so they then wait until their limit. The second runs used a copy of the rig that runs it after about 12 s.
 
 The newcomers of 610105 read steadily, at a third of one keeper's `--uplink` of 1 Mbit/s. Alone, such a catch-up of 2.2 MB took 79 s. It took under a second with the old build, whose links ignored that setting.
-With slices from several holders it took 3 s, in one run. That is more than the keepers' budgets allow, so it probably came over the links. The seed was not run again.
+With slices from several holders it took 3 s, in one run. That is more than the keepers' budgets allow, so it probably came over the links. The seed still failed with that change.
 
 ## A later seat holds a long page
 
@@ -69,7 +69,7 @@ A visitor sends a page of over 3,000 bytes to one keeper, chosen by its key. A l
 | `TestTheFirstLiveSeatPacksABacklogOnce` | Stricter: one copy in place of 1.25 |
 | `latekeeper_test.go` | **Partly.** It is stricter for a wait of 1 s, but had lost that a keeper which is a little late gives backlogs less. `TestALateEngineGivesBacklogsLittleOfEachStep` has that now. |
 | `TestABusyKeeperServesFirstThoseThatWaitInSync` | **No.** Its keepers used to stay busy, and serve only the caller of `Sync`. The feed has no such priority, so it checks only that this caller asks again sooner. |
-| The two bounds in `help_test.go` | **No**: 25 and 20 round trips had become 55 and 50. The change that reads from several holders deals with those. |
+| The two bounds in `help_test.go` | **No**: 25 and 20 round trips had become 55 and 50. The change that reads from several holders has restored both. |
 | `TestABacklogComesOnce` | Yes for time, and stricter for bytes (1.1 in place of 1.5). It no longer asks that all three keepers send, by design. |
 | `TestAQueueThatGrowsIsNoJitter` | **No**: it bounded only the median wait. It now bounds nine tenths of the packets by the same 100 ms, and they wait up to 82 ms. |
 | `TestJitterIsNoQueue` | Not comparable, since it now bounds a transfer's time. It has one seed, and one of six others would miss its bound of 2, with 2.08. |
@@ -81,4 +81,4 @@ A visitor sends a page of over 3,000 bytes to one keeper, chosen by its key. A l
 
 ## Not tried
 
-A real suspended machine, IPv6, more than four fronts, a full table of sessions, the expiry of tickets, and phones built with `-race`. No case makes sure that a phone reads from a helper.
+A real suspended machine, IPv6, more than four fronts, a full table of sessions, and the expiry of tickets. No case makes sure that a phone reads from a helper.
