@@ -13,3 +13,35 @@ One machine of 32 cores holds about 6,000 real phones of `kestrel-long.toml`. Th
    can send, since that sets the number of keepers.
 
 The smallest cluster that answers both has 32 machines of 8 cores for the phones, and three for the keepers.
+
+## Method
+
+Every figure is real, and each run was made once. The machines are virtual, with a 1,500-byte MTU, and their network is a tunnel on their own cores. Their speeds differ by up to a factor of 2, and
+some lost a third of their CPU time to other tenants. The phones had 32 machines of 8 cores, 1,786 to a process, and each keeper had a machine of 4 cores. Clocks were set against one machine before the run.
+They ran `skein-lab slice --together --keepers-apart --scale 0.142857` on `kestrel-long.toml` with three keepers, and then `confer`.
+
+Beside the file's own faults, one keeper lost its disk 100 s into the sending. One machine lost power at 56 s for 7 s, one was paused at 146 s for 7 s, and two were cut off at 246 s for 12 s.
+
+Machines of 2 and of 4 cores each sent 700 Mbit/s in packets of 1,100 bytes for 1.5 s with no loss, which was the most that we tried. Earlier machines had managed 150. So keepers were given `--keeper-uplink 700`.
+
+## Run 1, at 0f4e9d1e: the seventh did not hold
+
+**103 of 262 million pairs had not arrived** 180 s after the load, and one push was not made. Nothing was duplicated, reordered, falsely confirmed, falsely synced or wrongly called missing. Every message was confirmed.
+The run took 62 core-hours.
+
+| | Busy channel | Smallest channels | Target |
+| --- | --- | --- | --- |
+| Wait, p50 / p99, ms | 592 / endless | 109 / 11,305 | p99 of 400; 600 |
+| Confirmation of a send that woke its author, p99, ms | 1,966 | 1,913 | 1,000 |
+| Share of the line in a long catch-up, p50 | **0.0006** | | 0.4 |
+| Wake, p99, ms | Endless | 6,226 | 1,200 in the smallest |
+| Push, p99, ms | | 2,810 | 1,000 |
+
+Sending worked: a message was confirmed within 2 s at p99 however far behind its author was, where the last run at 200,000 took 113 s. Four things failed.
+
+1. **Phones that were behind got almost nothing.** The busy channel needs about 2.4 Gbit/s. The keepers sent a mean of 214 Mbit/s each, since they give their sessions a third of the uplink, and a member uploaded about 0.5 Mbit/s.
+   So the members that were up to date dwindled, and a typical machine took in 100 Mbit/s at first and 40 at the end. Neither the machines nor the lines were full then.
+2. **When all 51,000 sleepers woke for good, the network jammed, quiet channels included.** Each keeper took in 90,000 to 170,000 packets a second of about 300 bytes for three minutes, and sent a third as many.
+   Each machine of phones sent 45,000 packets a second, and mostly worked on links and searches. By their profiles the three keepers did about 1.2 million full handshakes in the whole run, or 20 for each phone.
+3. **Joining was the same storm.** It took about 2,000 packets a phone, filled the machines for 100 s, and had barely ended when the sending began.
+4. **Three phones failed to start** in that storm, with "the disk does not answer". About 1,800 phones share each disk.
