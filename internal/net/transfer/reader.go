@@ -14,6 +14,8 @@ const (
 	// maxReordered bounds the bytes that wait in a reader for earlier ones. Beyond half of it, the reader grants only enough
 	// credit for repeats, which servers send first.
 	maxReordered = 64 << 20
+	// A node that is late reads many cells in a row. One request does for all those within grantGap.
+	grantGap = time.Millisecond
 	// rateMemory is the time over which a reader averages the rate that it reports.
 	rateMemory = time.Second
 )
@@ -118,7 +120,11 @@ func (r *Reader) Flush(now mono.Time) {
 	for _, f := range r.hungry {
 		outstanding := f.outstanding()
 		more := max(min(f.share-outstanding, free), 0)
-		if more >= f.step() || more > 0 && outstanding == 0 || f.reportDue(now) {
+		worthwhile := more >= f.step() || more > 0 && outstanding == 0
+		if nextAt := f.grantedAt.Add(grantGap); worthwhile && now < nextAt && more < longestStep {
+			worthwhile, r.due = false, min(r.due, nextAt)
+		}
+		if worthwhile || f.reportDue(now) {
 			f.grant(now, min(outstanding+more, f.share), f.share)
 			free -= more
 		}

@@ -22,6 +22,8 @@ const (
 	catchUpEvery = 3 * time.Second
 	// A keeper that is short of CPU counts as a lag of keepersLag.
 	keepersLag = 500 * time.Millisecond
+	// lateMemory bridges the moments in which a node that is short of CPU happens to read its packets in time.
+	lateMemory = 10 * time.Second
 	// A strain goes on while the reader has been behind for prolongingLag.
 	prolongingLag = 2 * time.Second
 	// In a jam, what a gap lacks is usually waiting to be packed. So a strained member does not search for it before longestGap.
@@ -42,6 +44,8 @@ type feeding struct {
 	patient bool
 	// It begins no look for the sake of catching up before catchUpAt, and does not leave the mesh before unlinkAt.
 	catchUpAt, unlinkAt mono.Time
+	// Until lateUntil it counts as short of CPU itself, and so neither seeks help nor gives any.
+	lateUntil mono.Time
 }
 
 // reviewFeeding decides where the member's bundles come from.
@@ -53,6 +57,10 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 		v.CatchUp(now)
 	}
 	lag := c.lag()
+	if lag > 0 {
+		c.lateUntil = now.Add(lateMemory)
+	}
+	v.SetLate(now < c.lateUntil)
 	if v.KeepersLag() && !v.Idle() { // links and a standing read would take what little CPU they have
 		lag = max(lag, keepersLag)
 	}
@@ -81,27 +89,19 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 }
 
 // unlink takes a member back to a visit. In a jam the searches, summaries and pings on its links can alone fill the network, or
-// the processors that the keepers need. It links again only once the strain has been over for a while, or the keepers stay silent.
+// the processors that the keepers need. It links again only once the strain has been over for a while, or the keepers fall silent.
 func (c *Channel) unlink(now mono.Time) {
 	c.onVisit, c.wokeAt, c.unlinkAt = true, now, now.Add(unlinkEvery)
-	// Keepers that answer may still never fill a gap. If each unlinking began their turn again, it would never be searched for.
-	if !c.graph.HoldsBack(now.Add(-longestGap)) {
-		c.strain.BeginKeepersTurn()
-	}
 	c.planner.Reset(now)
 	c.visitor.LostTouch(now)
 	c.node.placeGroups(now)
 }
 
-// staysWithFeed reports whether the member has lately been strained, and its keepers bring it all of the channel, or soon may.
+// staysWithFeed reports whether the member has lately been strained, and its keepers answer and bring it all of the channel.
 func (c *Channel) staysWithFeed(now mono.Time) bool {
 	v := c.visitor
-	if !c.strain.Holds(now) {
-		return false
-	}
-	mayServe := (v.Streams() || c.inKeptCrowd()) && !v.Idle() && v.Refusal() == 0 && !v.LacksUnkept()
-	served := mayServe && v.Deposits() && !c.graph.HoldsBack(now.Add(-longestGap))
-	return c.strain.AwaitsKeepers(now, served) && mayServe
+	return c.strain.Holds(now) && (v.Streams() || c.inKeptCrowd()) && !v.Idle() && v.Deposits() && v.Refusal() == 0 && !v.LacksUnkept() &&
+		!c.graph.HoldsBack(now.Add(-longestGap))
 }
 
 // behindNeighbours reports whether the member lacks much that its neighbours have, or has long waited at a gap in their stream.

@@ -51,11 +51,5 @@ func (s *Strain) Interval(now mono.Time) time.Duration {
 	return min(max(shortestInterval, intervalLags*s.lag), longestInterval)
 }
 
-// AwaitsKeepers reports whether a strained member is to go on waiting for its keepers, which it does while they answer.
-func (*Strain) AwaitsKeepers(_ mono.Time, served bool) bool { return served }
-
-// BeginKeepersTurn does nothing.
-func (*Strain) BeginKeepersTurn() {}
-
 // Holds reports whether the member is to stay with the feed.
 func (s *Strain) Holds(now mono.Time) bool { return now < s.until }

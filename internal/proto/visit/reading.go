@@ -77,11 +77,6 @@ func (v *Visitor) Pulling() bool { return v.reader.Behind() }
 // Lag returns for how long that has been so without a break.
 func (v *Visitor) Lag(now mono.Time) time.Duration { return v.reader.Lag(now) }
 
-// Starves reports whether the keepers have sent the member of a small channel only a trickle for a while, and no helper has stepped in.
-func (v *Visitor) Starves(now mono.Time) bool {
-	return !v.member.Crowd() && v.reader.Lag(now) > time.Second && !v.reader.Slicing() && v.reader.HelpersWanted(now) > 0
-}
-
 // Supplied is [feed.Reader.Supplied].
 func (v *Visitor) Supplied(now mono.Time) bool { return v.reader.Supplied(now) }
 
