@@ -13,9 +13,10 @@ const alarmSlack = 20 * time.Millisecond
 
 // alarm is a protocol's clock and its one timer. Its owner's mutex guards ringBy and rang.
 type alarm struct {
-	timer  *timer.Timer
-	due    mono.Time
-	uptime func() time.Duration
+	timer *timer.Timer
+	// It was last set at setAt, to ring at due.
+	setAt, due mono.Time
+	uptime     func() time.Duration
 }
 
 func newAlarm() (alarm, error) {
@@ -29,7 +30,7 @@ func (a *alarm) now() mono.Time { return mono.Time(a.uptime()) }
 // ringBy makes the alarm ring no later than deadline.
 func (a *alarm) ringBy(now, deadline mono.Time) {
 	if deadline < a.due || deadline.Sub(a.due) > alarmSlack {
-		a.due = deadline
+		a.setAt, a.due = now, deadline
 		a.timer.Set(deadline.Sub(now))
 	}
 }

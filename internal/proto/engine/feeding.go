@@ -24,6 +24,8 @@ const (
 	keepersLag = 500 * time.Millisecond
 	// lateMemory bridges the moments in which a node that is short of CPU happens to read its packets in time.
 	lateMemory = 10 * time.Second
+	// From a lag of deafLag, sessions time out for no other reason.
+	deafLag = 500 * time.Millisecond
 	// A strain goes on while the reader has been behind for prolongingLag.
 	prolongingLag = 2 * time.Second
 	// In a jam, what a gap lacks is usually waiting to be packed. So a strained member does not search for it before longestGap.
@@ -45,7 +47,8 @@ type feeding struct {
 	// It begins no look for the sake of catching up before catchUpAt, and does not leave the mesh before unlinkAt.
 	catchUpAt, unlinkAt mono.Time
 	// Until lateUntil it counts as short of CPU itself, and so neither seeks help nor gives any.
-	lateUntil mono.Time
+	// Until deafUntil it is so late that the silence of its keepers proves nothing.
+	lateUntil, deafUntil mono.Time
 }
 
 // reviewFeeding decides where the member's bundles come from.
@@ -59,6 +62,9 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 	lag := c.lag()
 	if lag > 0 {
 		c.lateUntil = now.Add(lateMemory)
+	}
+	if lag > deafLag {
+		c.deafUntil = now.Add(lateMemory)
 	}
 	v.SetLate(now < c.lateUntil)
 	if v.KeepersLag() && !v.Idle() { // links and a standing read would take what little CPU they have
@@ -100,8 +106,8 @@ func (c *Channel) unlink(now mono.Time) {
 // staysWithFeed reports whether the member has lately been strained, and its keepers answer and bring it all of the channel.
 func (c *Channel) staysWithFeed(now mono.Time) bool {
 	v := c.visitor
-	return c.strain.Holds(now) && (v.Streams() || c.inKeptCrowd()) && !v.Idle() && v.Deposits() && v.Refusal() == 0 && !v.LacksUnkept() &&
-		!c.graph.HoldsBack(now.Add(-longestGap))
+	return c.strain.Holds(now) && (v.Streams() || c.inKeptCrowd()) && !v.Idle() && (v.Deposits() || now < c.deafUntil) &&
+		v.Refusal() == 0 && !v.LacksUnkept() && !c.graph.HoldsBack(now.Add(-longestGap))
 }
 
 // behindNeighbours reports whether the member lacks much that its neighbours have, or has long waited at a gap in their stream.

@@ -160,3 +160,28 @@ func TestABacklogThatOnlyOneKeeperHasIsPackedThoughItsSiblingsStayAtWork(t *test
 		}
 	}
 }
+
+func TestALaterSeatForwardsWhatThePackerLacksBeforeItPacksIt(t *testing.T) {
+	k := &keeper{Member: holdingstest.New(t)}
+	missed := k.Write()
+	k.Add(0, []*wire.Bundle{missed})
+	var forwarded []*wire.Bundle
+	var now mono.Time
+	for ; len(k.packed) == 0 && now < mono.Time(10*time.Second); now = now.Add(100 * time.Millisecond) {
+		other := k.Write()
+		k.Add(now, []*wire.Bundle{other})
+		k.Take(other)
+		forwarded = append(forwarded, k.Tick(now, hosted.Turn{Seat: 1}, k)...)
+	}
+	if want := []*wire.Bundle{missed}; !slices.Equal(forwarded, want) || !slices.Equal(k.packed, want) || now < mono.Time(2*time.Second) {
+		t.Errorf("it forwards %d messages, and has packed %d after %v", len(forwarded), len(k.packed), now.Sub(0))
+	}
+}
+
+func TestALateSeatLeadsOnlyAfterALongSilence(t *testing.T) {
+	var p hosted.Packer
+	p.Leads(0, false, time.Second)
+	if p.Leads(mono.Time(2*time.Second), true, time.Second) || !p.Leads(mono.Time(10*time.Second), true, time.Second) {
+		t.Error("a lag of 1 s is to excuse a silence of 2 s, and not one of 10 s")
+	}
+}

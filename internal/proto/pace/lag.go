@@ -18,20 +18,38 @@ const (
 )
 
 type lag struct {
-	sample, current  time.Duration
-	sampledAt, until mono.Time
+	current time.Duration
+	until   mono.Time
+	// Packets and timers are sampled apart, since a runtime may favour one of the two.
+	packets, timers wait
+}
+
+type wait struct {
+	waited time.Duration
+	at     mono.Time
 }
 
 // Waited says how long a packet has waited for the node.
 func (s *Scheduler) Waited(now mono.Time, waited time.Duration) {
-	l := &s.lag
-	if now.Sub(l.sampledAt) < lagGap {
+	s.lag.note(now, &s.lag.packets, waited)
+}
+
+// TimerWaited says how late the node's timer has rung. A node whose peers are too late to answer has no packets to go by.
+func (s *Scheduler) TimerWaited(now mono.Time, waited time.Duration) {
+	if t := &s.lag.timers; now.Sub(t.at) > lagMemory+waited { // the two pauses were apart
+		t.waited = 0
+	}
+	s.lag.note(now, &s.lag.timers, waited)
+}
+
+func (l *lag) note(now mono.Time, last *wait, waited time.Duration) {
+	if now.Sub(last.at) < lagGap {
 		return
 	}
-	if both := min(waited, l.sample); both > leastLag {
+	if both := min(waited, last.waited); both > leastLag {
 		l.current, l.until = min(both, lagMemory), now.Add(lagMemory+min(both, lagMemory))
 	}
-	l.sample, l.sampledAt = waited, now
+	*last = wait{waited, now}
 }
 
 // Lag implements mesh.Gauge.

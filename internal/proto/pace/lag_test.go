@@ -31,3 +31,15 @@ func TestALagOutlastsALullButNotASilence(t *testing.T) {
 		t.Errorf("a node that gets no packets still lags by %v", s.Lag())
 	}
 }
+
+func TestLateTimersShowALagOnlyIfTheyComeInARow(t *testing.T) {
+	s, now := New(false), mono.Time(time.Minute)
+	s.TimerWaited(now, time.Second)
+	if s.TimerWaited(now.Add(time.Minute), time.Second); s.Lag() != 0 {
+		t.Errorf("two pauses that are a minute apart make a lag of %v", s.Lag())
+	}
+	s.Waited(now.Add(time.Minute+lagGap), 0)
+	if s.TimerWaited(now.Add(time.Minute+time.Second), time.Second); s.Lag() != time.Second {
+		t.Errorf("two late timers in a row make a lag of %v", s.Lag())
+	}
+}

@@ -119,8 +119,12 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 
 // pursue asks the keepers whose turn has come.
 func (v *Visitor) pursue(now mono.Time, d *deposit) {
+	first := 0 // a long page goes to one keeper, and in a busy channel only the first live seat packs it
+	if v.calm {
+		first = int(v.Self[0])
+	}
 	for i := range d.voters {
-		seat := (i + int(v.Self[0])) % fleet.Seats
+		seat := (i + first) % fleet.Seats
 		share := &d.shares[seat]
 		share.interrupted = share.long && (share.interrupted || v.failing(seat))
 		if d.voters[seat].ready(now, &v.guest) {
