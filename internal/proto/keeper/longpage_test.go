@@ -7,10 +7,9 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/unmet"
 )
 
-// A visitor sends a long page to one keeper at a time, and its key decides which is first.
+// A visitor sends a long page to one keeper at a time, and outside a busy channel its key decides which is first.
 func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testing.T) {
 	w := newWorld(t)
 	ann := w.attached(1)
@@ -45,7 +44,9 @@ func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testin
 		if !m.Kept(last) {
 			t.Errorf("a page for seat %d is not kept in %v", seat, took)
 		}
-		unmet.Bound(t, took < time.Second, "a page for seat %d is kept after %v, and should be within a second", seat, took)
+		if took >= time.Second {
+			t.Errorf("a page for seat %d is kept after %v, and should be within a second", seat, took)
+		}
 		m.phone.Sleep(w.now)
 	}
 }

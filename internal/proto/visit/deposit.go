@@ -119,9 +119,9 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 
 // pursue asks the keepers whose turn has come.
 func (v *Visitor) pursue(now mono.Time, d *deposit) {
-	first := 0 // a long page goes to one keeper, and in a busy channel only the first live seat packs it
-	if v.calm {
-		first = int(v.Self[0])
+	first := int(v.Self[0])
+	if v.streams || v.member.Crowd() && !v.calm { // a long page goes to one keeper, and only the first live seat packs it
+		first = 0
 	}
 	for i := range d.voters {
 		seat := (i + first) % fleet.Seats
