@@ -22,8 +22,6 @@ const copyingLinger = 3 * time.Second
 type copying struct {
 	reader *feed.Reader // nil while nothing is copied
 	until  mono.Time
-	// forward is the last call that has passed deposits to the packer, or nil.
-	forward *session.Call
 }
 
 // Copy gets the heads of a sibling, and all that they follow. It reports false if an earlier call has ended without them.
@@ -44,9 +42,7 @@ func (c *Channel) FollowPacker(lacking []*wire.Bundle) {
 	}
 	c.needReader().Follow(now, seats[at])
 	if len(lacking) > 0 {
-		c.config.Calls.Cancel(c.forward)
-		c.forward = visit.ForwardCall(c.config.Secret, self, seats[at], lacking)
-		c.config.Calls.Call(now, c.forward)
+		c.config.Calls.Call(now, visit.ForwardCall(c.config.Secret, self, seats[at], lacking))
 	}
 }
 
@@ -99,10 +95,6 @@ func (c *Channel) tickCopying(now mono.Time) {
 }
 
 func (c *Channel) stopCopying() {
-	if c.forward != nil {
-		c.config.Calls.Cancel(c.forward)
-		c.forward = nil
-	}
 	if c.reader != nil {
 		c.reader.Close()
 		c.reader = nil

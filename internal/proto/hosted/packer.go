@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/visit"
 )
 
 // In a busy channel the first live seat packs all deposits, so that the log is one chain and each message is in it once. The
@@ -35,7 +36,7 @@ const (
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
 	// Such messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
-	forwardEvery, forwardBytes = 500 * time.Millisecond, 128 << 10
+	forwardEvery, forwardBytes = 100 * time.Millisecond, 128 << 10
 )
 
 // Publisher is what a Packer needs of its channel.
@@ -68,8 +69,9 @@ type Packer struct {
 type deposit struct {
 	*wire.Bundle
 	// at is when it came, or was forwarded.
-	at        mono.Time
-	forwarded bool
+	at mono.Time
+	// unshared is true if no sibling was sent it.
+	forwarded, unshared bool
 }
 
 // Turn is what decides when a keeper packs.
@@ -123,9 +125,10 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
 		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
 	}
+	unshared := visit.GoesToOne(messages)
 	for _, b := range messages {
 		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
-			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{Bundle: b, at: now}), true
+			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{Bundle: b, at: now, unshared: unshared}), true
 		}
 	}
 }
@@ -203,7 +206,7 @@ func (p *Packer) takePassedBy(now mono.Time, turn Turn) (messages []*wire.Bundle
 	}
 	bytes := 0
 	for i := range p.unpacked {
-		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && p.passed(turn, *d) {
+		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && (d.unshared || p.passed(turn, *d)) {
 			d.at, d.forwarded, p.forwardAt = now, true, now.Add(forwardEvery)
 			messages, bytes = append(messages, d.Bundle), bytes+len(d.Raw)
 		}

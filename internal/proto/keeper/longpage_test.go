@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// A visitor sends a long page to one keeper at a time, and outside a busy channel its key decides which is first.
+// A visitor sends a long page to one keeper at a time, and its key decides which is first.
 func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testing.T) {
 	w := newWorld(t)
 	ann := w.attached(1)

@@ -119,12 +119,8 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 
 // pursue asks the keepers whose turn has come.
 func (v *Visitor) pursue(now mono.Time, d *deposit) {
-	first := int(v.Self[0])
-	if v.streams || v.member.Crowd() && !v.calm { // a long page goes to one keeper, and only the first live seat packs it
-		first = 0
-	}
 	for i := range d.voters {
-		seat := (i + first) % fleet.Seats
+		seat := (i + int(v.Self[0])) % fleet.Seats
 		share := &d.shares[seat]
 		share.interrupted = share.long && (share.interrupted || v.failing(seat))
 		if d.voters[seat].ready(now, &v.guest) {

@@ -13,3 +13,12 @@ func ForwardCall(link wire.Secret, self wire.Key, to fleet.Keeper, messages []*w
 	request := slip{id: messages[len(messages)-1].ID, explicit: true}
 	return newCall(link, self, to, kindDeposit, request.append(messages), func(mono.Time, standing, *wire.Reader) {})
 }
+
+// GoesToOne reports whether a deposit is so long that its visitor has sent it to only one keeper.
+func GoesToOne(messages []*wire.Bundle) bool {
+	bytes := 0
+	for _, b := range messages {
+		bytes += len(b.Raw)
+	}
+	return bytes > shortDeposit
+}
