@@ -3,7 +3,7 @@
 **The problem.** Each keeper had up to 256 posts in flight, each with a timeout of 5 s. A model that tried public bug reports on Skein put three keepers before a gateway that works through 25 posts a second and loses none
 (`cases/load/slow_gateway_melts_down.py`). The queue that they made outlasted their timeout, so they repeated what the gateway still carried out, and never recovered.
 
-**The choice** is a window like TCP's, driven by delay (`internal/proto/push/window.go`). It starts at 16, and doubles in each round trip up to 256. It halves, once for each round, when an answer takes a second longer than the gateway's quickest.
+**The choice** is a window like TCP's, driven by delay (`internal/proto/push/window.go`). At first it started at 16, and doubled in each round trip up to 256. It halved, once for each round, when an answer took a second longer than the gateway's quickest.
 
 Real processes, 400 pushes to phones that never come, so that up to 1,600 posts are due with the reminders. Old and new ran in turn, three times each, partly on a busy machine:
 
@@ -46,5 +46,25 @@ The slow gateway's case gives the same 1,201 posts and no timeout. The cost is a
 
 **Retries to endpoints that hang** follow each other with no healthy post in between, so they shrank the window and filled it. They now have a lane and a window of their own.
 
-**Still open.** First tries that all hang look like overload, and each sibling that steps in makes its own. Serving the newest channel first while the window is shrunk passed the model's test, but gave 39.0 s on real processes, so it was not kept. We did not find out why.
+**Left open then.** First tries that all hang look like overload, and each sibling that steps in makes its own. Serving the newest channel first while the window is shrunk passed the model's test, but gave 39.0 s on real processes, so it was not kept. We did not find out why.
 Also, 21 keepers that start at once before a gateway that does 100 posts a second have 347 timeouts in the model (890 with the first window).
+
+## A third look: silence is no queue
+
+Both faults had one cause: the window took every timeout for a queue. But a queue that keepers build shows first in ever slower answers, while endpoints that hang turn quick answers into silence.
+
+- **A silence that the last answer does not explain opens the window.** That is one of 1 s more than twice the answer's time, or of a minute after a late answer. The window then doubles every 250 ms, and timeouts do not shrink it.
+- **Silence never opens the window of retries.** Retries are what made the meltdown feed itself, whereas first tries are finite. That window grows only if a later post, of either lane, was answered in time.
+- **The window starts at 4,** so that 21 keepers put 84 posts into the queue and not 336. An answer within 100 ms adds three posts, so a quick gateway gets all 256 after three round trips, where it took four.
+
+| | Fixed at 256 | The second window | Now |
+| --- | --- | --- | --- |
+| News for a healthy device, after 150 endpoints have begun to hang (real, single runs on busy cores) | 0.3 s | 24.0 s | 0.5 s |
+| Timeouts of 21 keepers that start at once, at 100 posts a second (model) | Not run | 347 | 0 |
+| Posts in 60 s for 400 pushes, at 25 a second (real) | 3,573-3,608 | 1,201 | SLOWGW |
+
+**Cost.** A keeper whose first four posts wait for over a second behind its siblings' takes that for hanging endpoints. In the model, posts time out if all keepers start at once and the gateway does under about 4 posts a second for each of them:
+12 keepers at 25 a second do, and 6 do not. The model has one lane, so it never recovers from that. We did not measure how a real fleet does, whose retries are held to 4 in flight.
+News right behind 100 hanging first tries waits about 2 s, while the window opens.
+
+**Rejected,** by argument. Pacing by a rate would ignore hanging posts altogether. But before its first answer a fleet of 21 could then send only 5 posts a second each.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A bot writes one line in each of 150 channels, each with one sleeping subscriber. The gateway has no queue, but passes each post on before it answers,
 and the service behind it has just become slow, so that every answer takes 1.5 s. With `hanging`, that service does not answer at all for those 150 devices.
-Right: all are pushed within 10 s. With `hanging`, that goes for a friend's line to a healthy device, once each of the others has been tried. That is a known issue.
+Right: all are pushed within 10 s. With `hanging`, that goes for a friend's line to a healthy device, once each of the others has been tried.
 With `control` all answers are quick."""
 import os, sys
 sys.dont_write_bytecode = True

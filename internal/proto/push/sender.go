@@ -50,7 +50,9 @@ type Sender struct {
 
 // NewSender returns a sender that runs each post as a job.
 func NewSender(gateway Gateway, jobs *offload.Queue) *Sender {
-	return &Sender{gateway: gateway, jobs: jobs}
+	s := &Sender{gateway: gateway, jobs: jobs}
+	s.lanes[retryLane].window.repeats = true
+	return s
 }
 
 // Report returns the present one. The sender may be nil.
@@ -66,7 +68,10 @@ func (s *Sender) post(now mono.Time, id laneID, push Push, done func(mono.Time, 
 	l := &s.lanes[id]
 	flight := l.window.begin(now)
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
-		l.window.end(now, flight)
+		inTime := l.window.end(now, flight, result.Outcome != Unanswered)
+		if inTime {
+			s.lanes[retryLane].window.overtake(flight)
+		}
 		s.count(now, result)
 		done(now, result)
 		if s.pump(now, id); len(l.line) > 0 {
@@ -86,7 +91,10 @@ func (s *Sender) count(now mono.Time, result Result) {
 // pump begins as many pushes of a lane as it may, and returns when it may begin more, unless the end of one comes first.
 func (s *Sender) pump(now mono.Time, id laneID) mono.Time {
 	l := &s.lanes[id]
-	for len(l.line) > 0 && l.window.hasRoom() {
+	for len(l.line) > 0 {
+		if at := l.window.roomAt(now); at > now {
+			return at
+		}
 		if s.bucket.Left(now, limit) <= 0 {
 			return s.bucket.Refilled(now, limit)
 		}

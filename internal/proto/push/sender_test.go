@@ -8,7 +8,6 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // partlyHanging is a channel and a gateway. The gateway answers at once for the endpoint "healthy", and never for any other.
@@ -75,7 +74,10 @@ func TestRetriesToEndpointsThatHangHoldUpNoNews(t *testing.T) {
 	}
 }
 
-// To a keeper, posts that all time out look like an overloaded gateway. News should wait for room in the window, but not for the whole line.
-func TestFirstTriesToEndpointsThatHangHoldUpNewsForOneTimeout(t *testing.T) {
-	unmet.Bound(t, pushesNews(12*time.Second, postTimeout), "behind the first tries to 100 endpoints that hang, news should wait no longer than a post can take")
+func TestFirstTriesToEndpointsThatHangHoldUpNoNews(t *testing.T) {
+	for after, within := range map[time.Duration]time.Duration{0: 2500 * time.Millisecond, 3 * time.Second: 200 * time.Millisecond, 12 * time.Second: 200 * time.Millisecond} {
+		if !pushesNews(after, within) {
+			t.Errorf("%v after the news for 100 endpoints that hang, news for a healthy one has waited for over %v", after, within)
+		}
+	}
 }

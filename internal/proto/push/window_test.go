@@ -1,13 +1,11 @@
 package push
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/unmet"
 )
 
 const postTimeout = 5 * time.Second
@@ -24,19 +22,28 @@ func drain(keepers, count int, fixed bool, answerAt func(now mono.Time, post int
 	var out []pending
 	windows := make([]window, keepers)
 	for posts, left := 0, count; left > 0; {
+		roomAt := mono.Never
 		for i := range windows {
 			if fixed {
 				windows[i].size = maxWindow
 			}
-			for w := &windows[i]; w.hasRoom() && len(out) < left; posts++ {
+			for w := &windows[i]; w.roomAt(now) == now && len(out) < left; posts++ {
 				out = append(out, pending{w, w.begin(now), min(answerAt(now, posts), now.Add(postTimeout))})
+			}
+			if len(out) < left {
+				roomAt = min(roomAt, windows[i].roomAt(now))
 			}
 		}
 		slices.SortStableFunc(out, func(a, b pending) int { return int(a.at - b.at) })
 		next := out[0]
+		if roomAt < next.at {
+			now = roomAt
+			continue
+		}
 		out, now = out[1:], next.at
-		next.window.end(now, next.flight)
-		if now.Sub(next.beganAt) < postTimeout {
+		answered := now.Sub(next.beganAt) < postTimeout
+		next.window.end(now, next.flight, answered)
+		if answered {
 			left--
 		} else {
 			timeouts++
@@ -87,7 +94,7 @@ func TestEndpointsThatHangDoNotShrinkTheWindow(t *testing.T) {
 func TestAGatewayThatHasBecomeDistantKeepsTheWholeWindow(t *testing.T) {
 	const trip = 1500 * time.Millisecond
 	took, _ := drain(1, 20*maxWindow, false, func(now mono.Time, post int) mono.Time {
-		if post < firstWindow {
+		if post < 16 {
 			return now.Add(20 * time.Millisecond)
 		}
 		return now.Add(trip)
@@ -104,12 +111,8 @@ func TestManyKeepersShareASlowGateway(t *testing.T) {
 			freeAt = max(freeAt, now).Add(time.Second / 100)
 			return freeAt.Add(20 * time.Millisecond)
 		})
-		report := fmt.Sprintf("with %d keepers, two minutes' work takes %v, with %d timeouts", keepers, took, timeouts)
-		smooth := timeouts == 0 && took <= 121*time.Second
-		if keepers == 21 { // their first windows alone are over 3 s of work
-			unmet.Bound(t, smooth, "%s", report)
-		} else if !smooth {
-			t.Error(report)
+		if timeouts > 0 || took > 121*time.Second {
+			t.Errorf("with %d keepers, two minutes' work takes %v, with %d timeouts", keepers, took, timeouts)
 		}
 	}
 }
