@@ -61,7 +61,7 @@ Both faults had one cause: the window took every timeout for a queue. But a queu
 | --- | --- | --- | --- |
 | News for a healthy device, after 150 endpoints have begun to hang (real, single runs on busy cores) | 0.3 s | 24.0 s | 0.5 s |
 | Timeouts of 21 keepers that start at once, at 100 posts a second (model) | Not run | 347 | 0 |
-| Posts in 60 s for 400 pushes, at 25 a second (real) | 3,573-3,608 | 1,201 | SLOWGW |
+| Posts in 60 s for 400 pushes, at 25 a second (real) | 3,573-3,608 | 1,201 | 1,202 |
 
 **Cost.** A keeper whose first four posts wait for over a second behind its siblings' takes that for hanging endpoints. In the model, posts time out if all keepers start at once and the gateway does under about 4 posts a second for each of them:
 12 keepers at 25 a second do, and 6 do not. The model has one lane, so it never recovers from that. We did not measure how a real fleet does, whose retries are held to 4 in flight.

@@ -39,3 +39,18 @@ What it lacked is a place for the sequels, which may be the only copies of confi
 - A sequel moves into the log once the lost record comes, or a member disclaims it.
 
 The keeper's remnants do only the fetching by ID. Leaving the sequels there would pass the case, but a drain or a second fault of that disk would then lose them with no report.
+
+## A fourth look: one design built and dropped, and a safer one on paper
+
+**Members follow the operator** ([patch](../patches/members-pass-an-accepted-loss.patch)). Keepers store the IDs that `accept-loss` gives up, and copy them in the annex. A member that waits for one is told so, reports a durable gap, and goes on.
+It took about 200 lines. The case passed (real, one run), and so did the Go test, also with the damaged keeper down and with each folder lost in turn.
+We dropped it, because an app that never gives anything up could then get a reply before its question. That promise matters more than this `Sync`, whose failure is true.
+
+**A `Sync` skips what has no receipt** (not built). "Kept" would then mean that two keepers have given receipts, and no longer that two have it on disk. One list for the whole fleet needs a proof about the siblings' past, and races with a
+deposit that they are about to confirm. Refusing receipts for the list would make `WaitKept` fail for ever at a member that has given the record up. A proof by each keeper for itself has neither fault:
+
+1. A keeper notes each message that follows an open hole, if it first logs that message while it counts. It has then given no receipt for it. The damaged keeper, a refilled one and one of an earlier release note nothing.
+2. Before any receipt for a noted message, it stores a mark for that hole, which voids the notes. The marks are in the annex, so a rollback cannot bring the notes back.
+3. Asked by a member that waits at the hole, it replaces its noted heads by what they cite. Any two keepers include one that gave a receipt, so no kept message is skipped.
+
+It is still only a part of a fix. `Sync` fails again when either sound keeper is down or replaced, and as soon as one app gives the record up and writes. And a push could announce a message that the next `Sync` does not bring.
