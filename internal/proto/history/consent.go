@@ -112,6 +112,8 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 		}
 		if g.past != nil {
 			w.Floor, w.LateUnder = above, min(above, g.past.LateUnder)
+		} else if g.unheld && !g.unspread && h.member.RationsRefill(g.id) {
+			w.Floor = above // with none it would pass for a single message, and bring all the history under it at once
 		}
 		if g.past != nil && !slices.Contains(borrowed, g.past) {
 			w.Cut, borrowed = g.past.Cut.Capped(gaps[len(gaps)-1].id.Height), append(borrowed, g.past)

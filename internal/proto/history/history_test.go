@@ -49,6 +49,7 @@ func (a *actor) Blocks(wire.ID) bool            { return !a.idle }
 func (a *actor) Start() uint64                  { return a.start }
 func (a *actor) Top() uint64                    { return 10 }
 func (a *actor) EndsStretch(wire.ID) bool       { return false }
+func (a *actor) RationsRefill(wire.ID) bool     { return false }
 func (a *actor) Consents(wire.ID) bool          { return a.consents || a.joining }
 func (a *actor) GiveUpAfter() time.Duration     { return a.patience }
 func (a *actor) Wall() time.Time                { return time.Time{} }

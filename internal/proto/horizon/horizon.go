@@ -74,11 +74,12 @@ func (h *Horizon) Append(b *wire.Bundle) (recognised bool, err error) {
 	if h.givesUp(b) {
 		return false, ErrWaiving
 	}
-	if b.Contents.Low >= h.store.FetchFrom() {
+	uncovered := h.rationed(b.ID.Height) && !h.store.InSkipped(b) && h.skips(b)
+	if b.Contents.Low >= h.store.FetchFrom() && !uncovered {
 		return false, h.log(b)
 	}
 	w := h.store.WaiverFor(b)
-	if h.store.SkipsAncestors(b) {
+	if h.store.SkipsAncestors(b) || uncovered && b.ID.Height > h.store.Waived().LateUnder {
 		w.LateUnder = max(w.LateUnder, b.ID.Height)
 	}
 	next := h.nextGaps(b)
@@ -182,6 +183,6 @@ func (h *Horizon) Refetched(id wire.ID) *wire.Bundle {
 // WithoutOld removes from a neighbour's offer of history what this member may have had, or has skipped. Whatever is new
 // among that will be cited, or named as a head.
 func (h *Horizon) WithoutOld(offer frame.Offer) frame.Offer {
-	offer.IDs = slices.DeleteFunc(offer.IDs, func(id wire.ID) bool { return id.Height < h.store.FetchFrom() })
+	offer.IDs = slices.DeleteFunc(offer.IDs, func(id wire.ID) bool { return id.Height < h.listsFrom() })
 	return offer
 }

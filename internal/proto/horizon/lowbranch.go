@@ -30,7 +30,7 @@ type lowBranch struct {
 
 // noteLowBranch takes each arrival, once it has been delivered or parked.
 func (h *Horizon) noteLowBranch(now mono.Time, a *fetch.Arrival) {
-	if b := a.Bundle; !a.Asked || b.ID.Height >= h.store.FetchFrom() || !h.graph.Holds(b.ID) || h.store.InSkipped(b) {
+	if b := a.Bundle; !a.Asked || b.ID.Height >= h.listsFrom() || !h.graph.Holds(b.ID) || h.store.InSkipped(b) {
 		return
 	}
 	if now.Sub(h.low.cameAt) > lowPause {
@@ -50,10 +50,19 @@ func (h *Horizon) unneeded(b *wire.Bundle) bool {
 		!h.graph.Awaits(b.ID) && !slices.ContainsFunc(b.Contents.Messages, h.graph.Awaits)
 }
 
+// listsFrom returns the height under which the member fetches only what is named or cited. A listing would bring rationed
+// history from its oldest end, whatever the room.
+func (h *Horizon) listsFrom() uint64 {
+	if floor := h.store.Waived().Floor; floor > 0 && h.rationed(floor-1) {
+		return max(floor, h.store.FetchFrom())
+	}
+	return h.store.FetchFrom()
+}
+
 // ListFrom returns the lowest height that a comparison may list for the sake of lead. Stride is the heights in one bundle.
 func (h *Horizon) ListFrom(now mono.Time, lead wire.ID, stride float64) uint64 {
-	if h.low.count < lowWalk || now.Sub(h.low.cameAt) > lowPause || lead.Height >= h.store.FetchFrom() || !h.graph.Awaits(lead) {
-		return h.store.FetchFrom()
+	if h.low.count < lowWalk || now.Sub(h.low.cameAt) > lowPause || lead.Height >= h.listsFrom() || !h.graph.Awaits(lead) {
+		return h.listsFrom()
 	}
 	return lead.Height - min(uint64(2*float64(h.low.count)*stride), lowDepth, lead.Height)
 }
