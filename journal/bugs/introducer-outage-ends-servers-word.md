@@ -7,4 +7,4 @@
 - **Tests.** `TestAServerThatWasCutOffVouchesOnceItHasMetEachMember` fails without the fix. `introducer_outage_ends_servers_word` passes (real).
 - **What is left.** Until then, and for all of the 40 s if a member stays away, a `Sync` takes 10 s.
 - **Not after a restart.** [A later fix](sync-trusts-restarted-introducer.md) made the case fail, and rightly. The server cannot tell an introducer that was dead for a minute from this: it was itself cut off, two newcomers had a message confirmed, and
-  then the introducer restarted and forgot them. Only time brings those newcomers back. So the case now freezes the introducer, with the same bounds. `introducer_restart_ends_servers_word` restarts it, and requires every `Sync` from 45 s on.
+  then the introducer restarted and forgot them. Only time brings those newcomers back. So the case now freezes the introducer, with the same bounds. `introducer_restart_ends_servers_word` restarts it, and requires every `Sync` that begins 40 s after the first. Our first bound, 45 s after the return, failed: the server hears of the return only at the first wake, 10 s later.
