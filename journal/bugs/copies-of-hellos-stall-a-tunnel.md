@@ -48,4 +48,4 @@ The fix gives each wake more round trips. It does not make the wakes add up, and
 
 Seeds 91740029 and 91740246 [have been fixed since](newcomers-wakes-never-add-up.md), and had further causes.
 With the feed, 91740219 passes. In 91740168 the low branch arrives, and the phone then fails to end its search for a message that nobody holds any more, since that needs links.
-`TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels` has that seed.
+`TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels` has that seed. [Later traces](../short-wakes-with-the-feed.md) found further causes.
