@@ -125,3 +125,16 @@ func TestAVisitorLinksIfItsKeepersSendATrickleButNotIfItsLineDoes(t *testing.T) 
 		}
 	}
 }
+
+func TestAGapDoesNotKeepAMemberUnserved(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	bob.thin.Unserved = true
+	expired := bob.chain(1, 10)[0].ID
+	for _, k := range w.keepers {
+		k.heads = []wire.ID{expired}
+	}
+	if bob.wakeCold(time.Second); bob.thin.Unserved {
+		t.Error("each wake would link, however long the search for the gap has been in vain")
+	}
+}
