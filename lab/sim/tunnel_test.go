@@ -18,8 +18,11 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
 		63188:    "beside full keepers, messages need a receipt",
+		63241:    "at 34% loss, a wake must be long enough for an attach",
 		63277:    "a phone must give the keepers its message",
 		72000379: "the only keeper that took a ticket is wiped",
+		91740168: "at 25% loss, a phone must end its search for a message that nobody holds",
+		94000256: "each read begins with a long message that the phone has",
 		91740219: "a backlog is longer than any wake brings",
 		91740029: "at 28% loss, a newcomer must borrow expired messages",
 		91740246: "at a round trip of 380 ms, newcomers must learn of the fleet, choose a start and catch up",
@@ -34,11 +37,10 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		63241:    "at 34% loss, no wake is long enough for an attach",
 		72000345: "at a round trip of 315 ms, a phone's attach is never answered, and it stays behind; the cause is not traced",
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
-		91740168: "at 25% loss, a phone may never end its search for a message that nobody holds",
+		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
 	} {
 		_, err := briefInTunnels.Try(budgeted(t), seed)
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)

@@ -138,3 +138,18 @@ func TestAGapDoesNotKeepAMemberUnserved(t *testing.T) {
 		t.Error("each wake would link, however long the search for the gap has been in vain")
 	}
 }
+
+func TestSilentKeepersAreRememberedOnlyIfANeighbourAnswers(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	for _, k := range w.keepers {
+		k.dead = true
+	}
+	bob.look()
+	if w.run(patience, nil); bob.thin.Unserved {
+		t.Error("his own line may be down, and the next wake would link")
+	}
+	if bob.visitor.HasNeighbour(); !bob.thin.Unserved {
+		t.Error("the next wake would wait for the keepers before it links")
+	}
+}

@@ -3,10 +3,11 @@ package visit
 import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/net/session"
 )
 
-// Keepers may have lost a channel, or have too little uplink for its backlog. The member then needs links, and it takes a
+// Keepers may have lost a channel, be out of reach, or have too little uplink for its backlog. The member then needs links, and it takes a
 // good part of a short wake to find that out. So it stores the finding, and its next wakes link at once, beside their looks.
 
 // lineProbe uses the requests for helpers to tell slow keepers from a slow line.
@@ -24,6 +25,13 @@ func (v *Visitor) reviewUnserved(now mono.Time) {
 	served := v.current || len(v.rounds) > 0 && v.rounds[0].answered() && !v.Pulling()
 	if served || v.channelLost() || trickles {
 		v.noteThin(func(t *folder.Thin) { t.Unserved = !served })
+	}
+}
+
+// HasNeighbour says that the member has a link. If its keepers are silent all the same, it is not its own line that is down.
+func (v *Visitor) HasNeighbour() {
+	if v.lookStuck() && v.rounds[0].willing(&v.guest) < fleet.Quorum && !v.member.Crowd() {
+		v.noteThin(func(t *folder.Thin) { t.Unserved = true })
 	}
 }
 
