@@ -35,7 +35,9 @@ const (
 	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
-	// Such messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
+	// When an earlier seat comes back, visitors take up to handOver to call it again.
+	handOver = 15 * time.Second
+	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
 	forwardEvery, forwardBytes = 100 * time.Millisecond, 128 << 10
 )
 
@@ -64,6 +66,8 @@ type Packer struct {
 	forwardAt mono.Time
 	// The keeper does not count as the first live seat before leadsFrom.
 	leadsFrom mono.Time
+	// Until handsOverUntil it forwards all deposits that it does not pack.
+	handsOverUntil mono.Time
 }
 
 type deposit struct {
@@ -117,7 +121,11 @@ func (p *Packer) Leads(now mono.Time, acts bool, lag time.Duration) bool {
 	if !acts {
 		p.leadsFrom = now.Add(lagSlack * lag)
 	}
-	return acts && now >= p.leadsFrom
+	leads := acts && now >= p.leadsFrom
+	if leads {
+		p.handsOverUntil = now.Add(handOver)
+	}
+	return leads
 }
 
 // Add takes a visitor's messages.
@@ -206,7 +214,7 @@ func (p *Packer) takePassedBy(now mono.Time, turn Turn) (messages []*wire.Bundle
 	}
 	bytes := 0
 	for i := range p.unpacked {
-		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && (d.unshared || p.passed(turn, *d)) {
+		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && (d.unshared || now < p.handsOverUntil || p.passed(turn, *d)) {
 			d.at, d.forwarded, p.forwardAt = now, true, now.Add(forwardEvery)
 			messages, bytes = append(messages, d.Bundle), bytes+len(d.Raw)
 		}

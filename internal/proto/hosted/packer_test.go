@@ -185,3 +185,15 @@ func TestALateSeatLeadsOnlyAfterALongSilence(t *testing.T) {
 		t.Error("a lag of 1 s is to excuse a silence of 2 s, and not one of 10 s")
 	}
 }
+
+func TestASeatThatHasJustLedForwardsItsDepositsAtOnce(t *testing.T) {
+	k := &keeper{Member: holdingstest.New(t)}
+	k.Leads(0, true, 0)
+	forwards := func(at time.Duration) int {
+		k.Add(mono.Time(at), []*wire.Bundle{k.Write()})
+		return len(k.Tick(mono.Time(at), hosted.Turn{Seat: 1, Behind: true}, k))
+	}
+	if soon, later := forwards(time.Second), forwards(time.Minute); soon != 1 || later != 0 {
+		t.Errorf("it forwards %d deposits after a second, and %d after a minute", soon, later)
+	}
+}

@@ -23,17 +23,12 @@ type Strain struct {
 	lag     time.Duration
 }
 
-// Note says that the member cannot keep up just now. A strain that returns soon after the last one ended is remembered for twice as long.
+// Note says that the member cannot keep up just now.
 func (s *Strain) Note(now mono.Time, lag time.Duration, random *rand.Rand) {
-	s.notedAt, s.lag = now, lag
-	switch {
-	case s.Holds(now):
-	case s.until != 0 && now.Sub(s.until) < longestStrain:
-		s.hold = min(2*s.hold, longestStrain)
-	default:
+	if !s.Holds(now) {
 		s.hold = shortestStrain + time.Duration(random.Int64N(int64(shortestStrain))) // so that a crowd does not return at once
 	}
-	s.until = now.Add(s.hold)
+	s.notedAt, s.lag, s.until = now, lag, now.Add(s.hold)
 }
 
 // Prolong says that the member has yet to catch up. That keeps a strain from ending, for up to longestStrain after its cause.
