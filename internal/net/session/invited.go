@@ -36,11 +36,14 @@ func (e *Endpoint) Invite(now mono.Time, caller netip.AddrPort, rate float64) {
 	}
 	maps.DeleteFunc(e.invited, func(_ netip.Addr, until mono.Time) bool { return until <= now })
 	e.invited[caller.Addr()], e.pace = now.Add(invitationLife), flow.Limit{Rate: rate, Burst: pacedBurst}
-	e.SetBudget(rate)
+	e.Yield(rate)
 	for range 2 {
 		e.config.Send(caller, append([]byte{kindToCaller}, make([]byte, idEnd)...)) // for no session
 	}
 }
+
+// Yield changes the rate that Invite was given. Streams send less where that much would build a queue on the uplink.
+func (e *Endpoint) Yield(rate float64) { e.server.Yield(rate) }
 
 func (e *Endpoint) expects(now mono.Time, from netip.AddrPort) bool {
 	return e.invited == nil || now < e.invited[from.Addr()] && len(e.guests)+len(e.greetings) < maxInvited

@@ -299,7 +299,7 @@ func (f *Flow) grant(now mono.Time, cells, share int) {
 	}
 	f.credit, f.reportAt = credit, mono.Never
 	q.clock, q.credit, q.trip, q.loss = clockOf(now), credit, f.slowTrip(), r.window.loss.recent
-	q.pace = r.window.pace(share, f.path.trip())
+	q.pace, q.queue = r.window.pace(share, f.path.trip()), f.serverQueue(now)
 	if !whole {
 		f.reportAt = now.Add(f.timeout(0))
 	}

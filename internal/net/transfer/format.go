@@ -16,8 +16,8 @@ import (
 //	cell     flags[1] | server's clock[2] | echo[2] | cell's number minus the first unsettled one[2] | chunks
 //	parity   flags[1] | server's clock[2] | echo[2] | cells in the group[1] | index of this parity[1] | shard
 //	chunk    stream*4 + form | offset | for the form sized: length, bytes; for the form rest: bytes up to the cell's end
-//	request  reader's clock[2] | credit*2, + 1 if overdue | cells a second | round trip in ms | loss in 256ths[1] | count, IDs of cancelled streams
-//	         | first cell reported on | number of cells reported on | blocks
+//	request  reader's clock[2] | credit*2, + 1 if overdue | cells a second | round trip in ms | loss in 256ths[1]
+//	         | queue in ms[1] | count, IDs of cancelled streams | first cell reported on | number of cells reported on | blocks
 //	block    cells from the end of the block before | mask[4], with a bit for each lost one of the next 32 cells
 //
 // The echo is the reader's clock from its latest request, plus the time that has passed at the server since that request came.
@@ -82,7 +82,9 @@ type request struct {
 	pace float64
 	trip time.Duration
 	// loss is the share of cells that the line loses. It decides how much parity the server adds.
-	loss      float64
+	loss float64
+	// queue is how long cells have lately waited at the server's end.
+	queue     time.Duration
 	cancelled []uint64
 	// The reader has every cell from the number from up to the one before through, except those in lost, which ascend.
 	from, through uint32
@@ -100,7 +102,7 @@ func (q *request) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint16(b, uint16(q.clock))
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.credit)<<1|uint64(count(q.overdue))), uint64(q.pace))
 	b = append(binary.AppendUvarint(b, uint64(min(q.trip, longestTrip)/time.Millisecond)), byte(min(q.loss*256, math.MaxUint8)))
-	b = binary.AppendUvarint(b, uint64(len(q.cancelled)))
+	b = binary.AppendUvarint(append(b, byte(min(q.queue/time.Millisecond, math.MaxUint8))), uint64(len(q.cancelled)))
 	for _, stream := range q.cancelled {
 		b = binary.AppendUvarint(b, stream)
 	}
@@ -129,7 +131,7 @@ func (q *request) parse(content []byte) error {
 	credit := r.Uvarint()
 	q.credit, q.overdue, q.pace = uint32(min(credit>>1, lastCell)), credit&1 != 0, float64(max(1, number(0)))
 	q.trip = time.Duration(r.Count(int(longestTrip/time.Millisecond))) * time.Millisecond
-	q.loss = float64(r.Byte()) / 256
+	q.loss, q.queue = float64(r.Byte())/256, time.Duration(r.Byte())*time.Millisecond
 	q.cancelled, q.lost = q.cancelled[:0], q.lost[:0]
 	for range r.Count(maxCancelled) {
 		q.cancelled = append(q.cancelled, r.Uvarint())

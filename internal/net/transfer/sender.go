@@ -63,6 +63,8 @@ type Sender struct {
 	// quietSince is when the sender last sent or heard anything. It has probed so many times since it last heard.
 	quietSince mono.Time
 	probes     int
+	// queuedSince is when the reader last reported that its cells met no queue.
+	queuedSince mono.Time
 }
 
 // NewSender returns the sender for a new session. It sends nothing before the first request, which proves the reader's address.
@@ -101,6 +103,7 @@ func (s *Sender) Receive(now mono.Time, number uint32, content []byte) (fresh bo
 	credit, unsettled := s.credit, len(s.unsettled)
 	s.credit = uint32(min(uint64(q.credit), uint64(s.sent)+maxWindow, lastCell))
 	s.pace = q.pace
+	s.takeQueue(now, q.queue, q.trip)
 	for _, id := range q.cancelled {
 		s.Stop(id)
 	}
@@ -250,5 +253,8 @@ func (s *Sender) send(now mono.Time, cell []byte, flags byte) {
 	s.server.stats.Cells++
 	if server := s.server; server.budget.Rate > 0 {
 		server.spent.Spend(now, server.budget, len(cell)+Overhead)
+		if server.yielder.rate > 0 {
+			server.yielder.sent.Add(now, sentMemory, float64(len(cell)+Overhead))
+		}
 	}
 }

@@ -27,7 +27,8 @@ const (
 // Senders take turns. One that had nothing to send until just now, such as a live follower or a phone that is only a
 // little behind, goes before those with a backlog.
 type Server struct {
-	budget flow.Limit
+	budget  flow.Limit
+	yielder yielder
 	// spent counts all bytes against the budget, and charged those that were sent outside any stream.
 	spent, charged flow.Bucket
 	// fresh and backlogged hold the senders that wait only for their turn, and timers those that wait for a time.
@@ -124,7 +125,7 @@ func (s *Server) Flush(now mono.Time) {
 		turn := maxRun
 		if s.budget.Rate > 0 {
 			if s.spent.Left(now, s.budget) <= 0 {
-				s.resumeAt = s.spent.Refilled(now, s.budget)
+				s.resumeAt, s.yielder.held = s.spent.Refilled(now, s.budget), true
 				return
 			}
 			if len(s.fresh)+len(s.backlogged) > 1 || s.budget.Rate*turnTime.Seconds() < maxRun*cellSize {

@@ -22,6 +22,8 @@ const (
 	framePosition
 	// frameEnd is empty. It says that the server has sent all of its log so far.
 	frameEnd
+	// frameTop begins a slice. It holds the greatest height in the server's log.
+	frameTop
 
 	kindBits = 3
 )

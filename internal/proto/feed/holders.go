@@ -28,9 +28,11 @@ type holder struct {
 	// refusals counts those since it named its heads. Once it is dismissed, it is not asked for news until it names them again.
 	refusals  int
 	dismissed bool
-	// slices counts those that it is sending. It has been at work, or last sent bytes, at heardAt.
-	slices  int
-	heardAt mono.Time
+	// slices counts those that it is sending. It got the first of them at openedAt, and has last sent bytes at heardAt.
+	slices            int
+	openedAt, heardAt mono.Time
+	// top is the greatest height in its log, as its last slice has said, or 0.
+	top uint64
 	// span is how many heights its next slice is to have, or 0 until it has sent one.
 	span uint64
 }
@@ -59,7 +61,9 @@ func (r *Reader) Retry() {
 }
 
 // AddHelper takes a holder that has named no heads, such as a phone. The reader gets slices from it while the keepers are busy.
-func (r *Reader) AddHelper(now mono.Time, helper fleet.Keeper) {
+// KeepersTop is the greatest height in a keeper's log just now, or 0.
+func (r *Reader) AddHelper(now mono.Time, helper fleet.Keeper, keepersTop uint64) {
+	r.keepersTop = keepersTop
 	if !slices.ContainsFunc(r.helpers, func(h *holder) bool { return h.Keeper == helper }) {
 		r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true}), min(r.due, now)
 	}
@@ -166,6 +170,8 @@ func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
 	case why.Restart:
 	case h.helper:
 		r.dropHolder(h)
+	case why.Busy && d.slice != nil:
+		h.busy, h.restUntil = true, now.Add(sliceRest)
 	case why.Busy && r.Urgent:
 		h.busy, h.restUntil = true, now.Add(shortRest)
 	case why.Busy:

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -29,8 +30,8 @@ type plan struct {
 	first []wire.ID
 	next  store.Cursor
 	// Unless through is 0, the stream ends before the first record above that height. Cut is true once it has.
-	through uint64
-	cut     bool
+	through      uint64
+	cut, toldTop bool
 	// unmarked counts the bytes of the log since the last framePosition.
 	unmarked int
 	// spacing is after how many of those the next one follows.
@@ -44,11 +45,7 @@ func newPlan(log Log, q *Request, start store.Cursor) *plan {
 	if q.After != (wire.ID{}) {
 		p.spacing = firstPositionEvery
 	}
-	p.skip = slices.Clone(q.Skip)
-	for _, id := range q.Recent {
-		p.skip = append(p.skip, ShortHash(id))
-	}
-	slices.Sort(p.skip)
+	p.skip = skipList(q)
 
 	var low, passed []wire.ID
 	for _, id := range ascending(q.Wanted) {
@@ -69,6 +66,26 @@ func newPlan(log Log, q *Request, start store.Cursor) *plan {
 	p.walk.Omits = func(id wire.ID) bool { return !p.sends(id) && !among(passed, id) }
 	p.walk.Begin(passed, slices.Concat(q.Landmarks, q.Recent))
 	return p
+}
+
+// skipList returns the short hashes of all that a request says the reader has, in ascending order.
+func skipList(q *Request) []uint32 {
+	skip := slices.Clone(q.Skip)
+	for _, id := range q.Recent {
+		skip = append(skip, ShortHash(id))
+	}
+	slices.Sort(skip)
+	return skip
+}
+
+// skipsMost reports whether a read is short after all, since the reader has most of the records from its start on.
+func skipsMost(log Log, q *Request, start store.Cursor) bool {
+	if log.BytesFrom(log.FirstAbove(q.Top)) > shortRead {
+		return false
+	}
+	p := plan{floor: q.Floor, skip: skipList(q)}
+	_, _, ended := log.Scan(start, shortRead, p.sends)
+	return ended
 }
 
 // withAncestors returns ids and up to count of their ancestors, each after a bundle that cites it. Under its floor a
@@ -103,6 +120,10 @@ func (p *plan) fill(bytes int) (c chunk) {
 			return c
 		}
 		p.first, p.walk = append(p.first, p.walk.Found...), nil
+	}
+	if p.through > 0 && !p.toldTop {
+		c.add(frameTop, binary.AppendUvarint(nil, p.log.Top()))
+		p.toldTop = true
 	}
 	for ; len(p.first) > 0 && c.size < bytes; p.first = p.first[1:] {
 		if b := p.log.Bundle(p.first[0]); b != nil {

@@ -98,8 +98,10 @@ func (d *read) takeFrame(now mono.Time, kind frameKind, content []byte) error {
 		last.position = fields.ID()
 		last.reached = max(last.reached, last.position.Height)
 		if s := d.slice; s != nil {
-			s.after, s.above = last.position, max(s.above, last.reached)
+			s.after, s.reached = last.position, max(s.reached, last.reached)
 		}
+	case frameTop:
+		d.holder.top = fields.Height()
 	case frameEnd:
 		d.reader.lastBatch(d).ends = true
 	}

@@ -19,8 +19,8 @@ const (
 	checkEvery = 250 * time.Millisecond
 	// A read that brings next to nothing counts as stalled after stall. It has grace to reach a useful rate.
 	stall, grace = 500 * time.Millisecond, 2 * time.Second
-	// A line is congested while its cells wait for over longQueue.
-	longQueue = 100 * time.Millisecond
+	// A reader follows a helper for up to helperFollow. By then it has usually joined the mesh.
+	helperFollow = 5 * time.Second
 	// A read that is replaced for the sake of a gap loses what is on its way. So after a read that brought nothing
 	// which it wanted, the next replacement waits for firstPause, and then for twice as long each time, up to longestPause.
 	firstPause, longestPause = 100 * time.Millisecond, 5 * time.Second
@@ -87,7 +87,9 @@ type Reader struct {
 	config  Config
 	keepers []*holder
 	helpers []*holder
-	read    *read // or nil
+	// keepersTop is the top of the keeper's log that has last introduced a helper.
+	keepersTop uint64
+	read       *read // or nil
 	// last is the holder of the last read. Another may have logged in another order, so a change risks a gap.
 	last *holder
 	slicing
@@ -159,7 +161,7 @@ func (r *Reader) Pause() {
 func (r *Reader) Stop() {
 	r.Pause()
 	r.keepers, r.helpers, r.followed, r.followAt, r.failed = nil, nil, nil, 0, false
-	r.wanted, r.pause, r.replaceAt, r.ancestors = nil, 0, 0, 0
+	r.wanted, r.pause, r.replaceAt, r.ancestors, r.keepersTop = nil, 0, 0, 0, 0
 }
 
 // Close is Stop for a member that takes nothing more.
@@ -208,26 +210,10 @@ func (r *Reader) Stalled(now mono.Time) bool {
 	return flowing >= stall && float64(intake.total-d.totalBefore) < leastRate/2*flowing.Seconds()
 }
 
-// outruns reports whether the keepers give the reader less than its line could take.
-func (r *Reader) outruns(now mono.Time) bool {
-	return !r.Late && r.Stalled(now) && (r.starved || !r.congested(now))
-}
-
-// congested reports whether the line or the network is full. Further holders would then only add to its queue.
-func (r *Reader) congested(now mono.Time) bool { return r.config.Sessions.Line(now).Queue > longQueue }
-
-// HelpersWanted returns how many more helpers the reader could use. Its window is small at first, and soon grows.
-func (r *Reader) HelpersWanted(now mono.Time) int {
-	if r.outruns(now) || r.Slicing() && r.cutsMore() && !r.congested(now) {
-		return max(min(2*r.width(now), maxWidth)-len(r.helpers), 0)
-	}
-	return 0
-}
-
 // Passed reports whether the reads have gone past id. If the member still lacks it, waiting will not bring it.
 func (r *Reader) Passed(id wire.ID) bool {
 	d := r.read
-	if d == nil || d.ended {
+	if d == nil || d.ended || d.holder.helper {
 		return !r.Behind()
 	}
 	return id.Height < d.reached && (id.Height > d.top || d.holder.asked[id])
@@ -249,7 +235,7 @@ func (r *Reader) Tick(now mono.Time) {
 		r.tickSlices(now)
 	}
 	if d := r.read; d != nil && r.failing(d.holder) {
-		r.failed = true
+		r.failed = !d.holder.helper
 		r.closeRead()
 	}
 	if d := r.read; d != nil && d.ended && !d.once && r.Interval > 0 && r.followed != nil {
@@ -260,7 +246,7 @@ func (r *Reader) Tick(now mono.Time) {
 	case r.Slicing():
 	case d != nil && len(r.helpers) > 0 && r.outruns(now):
 		r.beginSlices(now)
-	case d != nil && (d.reached > 0 || d.ended) && r.replacesForGap(now):
+	case d != nil && !d.holder.helper && (d.reached > 0 || d.ended) && r.replacesForGap(now):
 		r.open(now, d.holder)
 	case !r.Verifying() && (d == nil || d.atEnd && !d.once):
 		r.openNext(now)
@@ -302,7 +288,7 @@ func (r *Reader) gaps() []wire.ID {
 func (r *Reader) openNext(now mono.Time) {
 	r.forgetTriesAfterProgress(now)
 	next, waits, busy := r.choose(now, r.gaps())
-	if h := r.followed; h != nil && h.busy && now < h.restUntil { // it has found the member far behind
+	if h := r.followed; h != nil && h.busy && now < h.restUntil && r.read == nil { // it has found the member far behind
 		waits, busy, r.due = true, true, min(r.due, h.restUntil)
 	}
 	if next == nil && busy && len(r.helpers) > 0 {
@@ -310,7 +296,9 @@ func (r *Reader) openNext(now mono.Time) {
 		return
 	}
 	r.waits, r.starved = next == nil && waits, next == nil && busy
-	if h := r.followed; next == nil && !waits && h != nil && (r.read == nil || r.read.holder != h) {
+	if d := r.read; next == nil && d != nil && d.holder.helper && now.Sub(d.openedAt) < helperFollow {
+		r.due = min(r.due, d.openedAt.Add(helperFollow))
+	} else if h := r.followed; next == nil && !waits && h != nil && (d == nil || d.holder != h) {
 		if readyAt := max(r.followAt, h.restUntil); now < readyAt {
 			r.due, r.waits = min(r.due, readyAt), r.Interval > 0 && !h.dismissed
 		} else if !r.failing(h) {

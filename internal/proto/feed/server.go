@@ -73,6 +73,9 @@ func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
 	s.DropErased()
 	start := findStart(s.log, q)
 	busy := s.busyAnswer(request, start)
+	if busy != nil && skipsMost(s.log, q, start) {
+		busy = nil
+	}
 	if busy != nil && s.host.Swamped(now) {
 		request.Answer(busy)
 		return
@@ -101,19 +104,15 @@ func (s *Server) busyAnswer(request session.Request, from store.Cursor) []byte {
 // Streams returns how many reads are open.
 func (s *Server) Streams() int { return len(s.streams) - s.closed }
 
-// OtherReaders returns how many of those reads are for one key, and how many other keys have any.
-func (s *Server) OtherReaders(key wire.Key) (own, others int) {
-	var keys []wire.Key
+// Backlogs returns how many keys, other than one, have a read that has yet to reach the end of the log.
+func (s *Server) Backlogs(except wire.Key) int {
+	keys := []wire.Key{except}
 	for _, st := range s.streams {
-		switch from := st.request.From(); {
-		case st.plan == nil:
-		case from == key:
-			own++
-		case !slices.Contains(keys, from):
-			keys = append(keys, from)
+		if st.plan != nil && (!st.follows || !st.source.stands) && !slices.Contains(keys, st.request.From()) {
+			keys = append(keys, st.request.From())
 		}
 	}
-	return own, len(keys)
+	return len(keys) - 1
 }
 
 // Deadline returns when Tick is next due.

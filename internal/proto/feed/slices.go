@@ -15,21 +15,30 @@ import (
 // Slices are cut at heights. The slice from 100 to 140 begins at a holder's first record above 100, and ends before its
 // first record above 140. Holders of a packer's chain agree on what lies between. Where they do not, a bundle comes twice, or
 // leaves a gap. So the cuts say only where to read, as any position does.
+//
+// The last slice has no end. It is asked for while the others are still on their way, and it then becomes the reader's
+// standing read. So a reader that has got its backlog also has all that was sent meanwhile.
 
 const (
 	// A holder has slicesEach at a time, so it goes on with one while the request for the next is on its way.
-	slicesEach = 2
+	slicesEach = 3
 	// A slice is meant to take sliceTime, or sliceTrips round trips if that is longer.
-	sliceTime, sliceTrips = 400 * time.Millisecond, 4
+	sliceTime, sliceTrips = 600 * time.Millisecond, 6
 	// The first slice spans firstSpan heights. After that a holder's span follows its speed, by a factor of up to spanGrowth for each slice.
-	firstSpan, leastSpan, maxSpan, spanGrowth = 16, 2, 1 << 16, 4
-	// The reader uses a further holder for each cellsEach of its window, up to maxWidth. A sleep loses the slices after the
+	firstSpan, leastSpan, maxSpan, spanGrowth = 8, 1, 1 << 16, 4
+	// The reader has one slice on its way, and one more for each cellsEach of its window. A sleep loses the slices after the
 	// first, so a thin line must not be shared among many.
-	cellsEach, maxWidth = 8, 6
+	cellsEach = 8
+	// A line that is full with under thinWindow cells gets only one.
+	thinWindow = 24
 	// No slice is cut while there are slicesAhead for each holder, or while a node's slices hold aheadBytes that wait for an earlier one.
-	slicesAhead, aheadBytes = 6, 4 << 20
+	slicesAhead, aheadBytes = 8, 4 << 20
 	// maxRepairs is how many holders in a row are asked for what a slice has left out, before the keepers are.
 	maxRepairs = 2
+	// maxTakeovers is how often a slice may pass from a late holder to an idle one.
+	maxTakeovers = 3
+	// A keeper that is too busy for a slice is left alone for sliceRest, while there are other holders.
+	sliceRest = 4 * longRest
 )
 
 // slicing is the state of a reader that reads slices. It has none otherwise.
@@ -38,8 +47,7 @@ type slicing struct {
 	slices []*slice
 	// The slices so far end at the height cut, and the member has been handed them up to the height handed. It has taken them up to taken.
 	cut, handed, taken uint64
-	// Some holder's log is known to go beyond the height proved. Complete is true once the last slice has reached the end of one.
-	proved   uint64
+	// complete is true once the last slice is cut.
 	complete bool
 	// span is that of the holder which has last ended a slice. A new holder begins with it.
 	span uint64
@@ -49,9 +57,13 @@ type slicing struct {
 
 // slice is a run of a log. Its last record precedes the first one above the height through.
 type slice struct {
-	// It begins after the record after, or if that is zero at the first record above the height above.
-	after          wire.ID
+	// It begins at the first record above the height above.
 	above, through uint64
+	// after is the last record that is known to have come, or zero, and reached the greatest height among those.
+	after   wire.ID
+	reached uint64
+	// takeovers counts how often it was taken from a holder that was late.
+	takeovers int
 	// read is nil while no holder has the slice, and once it is whole.
 	read  *read
 	whole bool
@@ -63,13 +75,23 @@ type slice struct {
 // Slicing reports whether the reader is reading slices.
 func (r *Reader) Slicing() bool { return r.cut > 0 }
 
-// width returns from how many holders the line can take slices at once.
+// Cut returns the height above which a further holder would be asked for slices.
+func (r *Reader) Cut() uint64 {
+	return max(r.cut, r.config.Member.Top(), r.config.Member.FetchFrom(), 1)
+}
+
+// width returns how many slices the line can take at once.
 func (r *Reader) width(now mono.Time) int {
-	return min(1+r.config.Sessions.Line(now).Window/cellsEach, maxWidth)
+	line := r.config.Sessions.Line(now)
+	if line.Window < thinWindow && line.Queue >= shortQueue {
+		return 1
+	}
+	return 1 + line.Window/cellsEach
 }
 
 // goal returns the greatest height that a keeper has named.
-func (r *Reader) goal() (height uint64) {
+func (r *Reader) goal() uint64 {
+	height := r.keepersTop
 	for _, h := range r.keepers {
 		height = max(height, topOf(h.heads))
 	}
@@ -79,7 +101,7 @@ func (r *Reader) goal() (height uint64) {
 // beginSlices replaces the present read.
 func (r *Reader) beginSlices(now mono.Time) {
 	r.closeRead()
-	r.slicing = slicing{cut: max(r.config.Member.Top(), r.config.Member.FetchFrom(), 1), span: firstSpan}
+	r.slicing = slicing{cut: r.Cut(), span: firstSpan}
 	r.waits, r.starved = false, false
 	r.tickSlices(now)
 }
@@ -90,6 +112,11 @@ func (r *Reader) endSlices() {
 		return
 	}
 	r.dropSlices(0)
+	for _, h := range r.keepers {
+		if h.busy && h.openedAt != 0 {
+			h.restUntil = min(h.restUntil, h.openedAt.Add(longRest))
+		}
+	}
 	r.slicing, r.helpers = slicing{}, nil
 }
 
@@ -105,7 +132,7 @@ func (r *Reader) dropSlices(kept int) {
 // tickSlices hands over what has come in order, and keeps the holders at work.
 func (r *Reader) tickSlices(now mono.Time) {
 	for _, s := range r.slices {
-		if d := s.read; d != nil && (r.failing(d.holder) || now.Sub(d.holder.heardAt) >= max(slowHolder, 2*r.sliceTime()) && r.config.Intake.Room() > 0) {
+		if d := s.read; d != nil && (r.failing(d.holder) || !d.atEnd && now.Sub(d.holder.heardAt) >= max(slowHolder, 2*r.sliceTime()) && r.config.Intake.Room() > 0) {
 			r.dropHolder(d.holder)
 			d.holder.restUntil = now.Add(refusedRest)
 		}
@@ -114,13 +141,16 @@ func (r *Reader) tickSlices(now mono.Time) {
 		r.endSlices()
 		return
 	}
-	r.handOver()
+	if r.handOver(); r.standsFirst() && !r.Verifying() && r.repairs == 0 {
+		r.promote()
+		return
+	}
 	r.assignSlices(now)
-	reading := slices.ContainsFunc(r.slices, func(s *slice) bool { return s.read != nil })
+	reading := len(r.slices) > 0 && r.slices[0].read != nil
 	if !reading && !r.Verifying() && (len(r.helpers) == 0 || r.complete && len(r.slices) == 0) {
 		for _, h := range r.keepers {
-			if h.busy && r.handed >= r.goal() { // what is left is probably short enough for a busy keeper
-				h.restUntil = 0
+			if h.busy && r.complete && r.handed > 0 {
+				h.restUntil = 0 // what is left is probably short enough for a busy keeper
 			}
 		}
 		r.endSlices()
@@ -138,20 +168,44 @@ func (r *Reader) repairSlices() bool {
 	return r.repairs <= maxRepairs
 }
 
+// standsFirst reports whether the first slice is a standing read that has had bytes.
+func (r *Reader) standsFirst() bool {
+	if len(r.slices) == 0 {
+		return false
+	}
+	d := r.slices[0].read
+	return d != nil && !d.once && d.heardAt > d.openedAt
+}
+
+// promote ends the slicing, and makes the first slice the reader's read.
+func (r *Reader) promote() {
+	s := r.slices[0]
+	d := s.read
+	r.queueBatches(s)
+	d.slice, s.read, d.holder.slices = nil, nil, d.holder.slices-1
+	r.endSlices()
+	r.read, d.holder.asked = d, map[wire.ID]bool{}
+	r.takeNext()
+}
+
+func (r *Reader) queueBatches(s *slice) {
+	for _, b := range s.batches {
+		r.queue, r.handed = append(r.queue, b), max(r.handed, b.reached)
+	}
+	r.config.Intake.ahead -= s.bytes
+	r.config.Intake.queued += s.bytes
+	s.batches, s.bytes = nil, 0
+}
+
 // handOver queues the batches of the first slice, and of those after it once it is whole. While the member parks what it
 // takes, it gets only a repair.
 func (r *Reader) handOver() {
 	for len(r.slices) > 0 {
 		s := r.slices[0]
-		if r.repairs > 0 && s.through > r.handed {
+		if r.repairs > 0 && s.through > r.handed || r.standsFirst() {
 			break
 		}
-		for _, b := range s.batches {
-			r.queue, r.handed = append(r.queue, b), max(r.handed, b.reached)
-		}
-		r.config.Intake.ahead -= s.bytes
-		r.config.Intake.queued += s.bytes
-		if s.batches, s.bytes = nil, 0; !s.whole {
+		if r.queueBatches(s); !s.whole {
 			break
 		}
 		r.slices = r.slices[1:]
@@ -161,22 +215,32 @@ func (r *Reader) handOver() {
 
 // assignSlices gives a slice to each holder that has room for one, in turn.
 func (r *Reader) assignSlices(now mono.Time) {
-	holders, width := r.slicers(now), r.width(now)
-	working := 0
+	holders, room, working := r.slicers(now), r.width(now), 0
 	for _, h := range holders {
-		working += min(h.slices, 1)
+		room, working = room-h.slices, working+min(h.slices, 1)
 	}
 	for held := range slicesEach {
 		for _, h := range holders {
-			if h.slices != held || held == 0 && working >= width || held > 0 && h.span == 0 {
+			unreached := h.span == 0 && h.heardAt <= h.openedAt
+			if h.slices != held || room <= 0 || held > 0 && unreached {
 				continue
 			}
 			if s := r.sliceFor(now, h, max(working, len(r.helpers))); s != nil {
-				r.openSlice(now, h, s)
-				working += 1 - held
+				r.openSlice(now, r.holderFor(s, h), s)
+				room--
 			}
 		}
 	}
+}
+
+// holderFor returns h for any slice but the last. That goes to the helper which is furthest on, since the keepers are busy.
+func (r *Reader) holderFor(s *slice, h *holder) *holder {
+	for _, other := range r.helpers {
+		if s.through == wire.MaxHeight && other.top > 0 && (!h.helper || other.top > h.top) {
+			h = other
+		}
+	}
+	return h
 }
 
 // slicers returns the holders that may be asked for a slice, or have one.
@@ -198,15 +262,15 @@ func (r *Reader) sliceFor(now mono.Time, h *holder, holders int) *slice {
 		}
 	}
 	holders = max(holders, 1)
-	if r.cutsMore() && len(r.slices) < slicesAhead*holders && (r.config.Intake.ahead < aheadBytes || len(r.slices) == 0) {
+	if !r.complete && len(r.slices) < slicesAhead*holders && (r.config.Intake.ahead < aheadBytes || len(r.slices) == 0) {
 		if len(r.slices) == 0 && r.handed == 0 && r.Verifying() {
 			return nil
 		}
 		return r.cutSlice(cmp.Or(h.span, r.span), holders)
 	}
 	for _, s := range r.slices {
-		if d := s.read; d != nil && h.slices == 0 && h.span > 0 && now.Sub(d.openedAt) > r.sliceTime() {
-			d.holder.span = max(d.holder.span/spanGrowth, leastSpan)
+		if d := s.read; d != nil && h.slices == 0 && (h.span > 0 || !d.holder.helper && h.helper) && r.isLate(now, d) {
+			d.holder.span, d.holder.restUntil, s.takeovers = d.holder.span/spanGrowth, now.Add(refusedRest), s.takeovers+1
 			r.release(s)
 			return s
 		}
@@ -214,22 +278,38 @@ func (r *Reader) sliceFor(now mono.Time, h *holder, holders int) *slice {
 	return nil
 }
 
+// isLate reports whether a slice has taken much longer than it should. It may simply be large, so each further holder gets twice the time.
+func (r *Reader) isLate(now mono.Time, d *read) bool {
+	return d.once && d.slice.takeovers < maxTakeovers && now.Sub(d.openedAt) > r.sliceTime()*3/2<<d.slice.takeovers
+}
+
 // mayBeginAtPosition reports whether the first slice can be asked for. Until some of it has come, it begins at the member's position.
 func (r *Reader) mayBeginAtPosition(s *slice) bool { return s.after != (wire.ID{}) || !r.Verifying() }
 
-// horizon returns the height at which the holders' logs are expected to end. They have grown since the keepers named their heads.
+// horizon returns the height at which the last slice begins. That is the top of the logs that are up to date, which have grown since
+// the keepers named their heads. It takes the lowest of those tops, so that any of the holders can send any slice.
 func (r *Reader) horizon() uint64 {
-	goal := r.goal()
-	return goal + spanGrowth*(max(r.proved, goal)-goal)
+	highest := r.goal()
+	for _, h := range r.helpers {
+		highest = max(highest, h.top)
+	}
+	height := highest
+	for _, h := range r.helpers {
+		if h.top > 0 && h.top+firstSpan >= highest {
+			height = min(height, h.top)
+		}
+	}
+	return height
 }
-
-func (r *Reader) cutsMore() bool { return !r.complete && (r.cut <= r.horizon() || len(r.slices) == 0) }
 
 // cutSlice appends a slice. The last ones are short, so that all holders end together.
 func (r *Reader) cutSlice(span uint64, holders int) *slice {
 	left := r.horizon() - min(r.cut, r.horizon())
-	span = min(span, max(left/uint64(holders*slicesEach), span/2, leastSpan))
-	s := &slice{above: r.cut, through: min(r.cut+span, wire.MaxHeight)}
+	span = min(span, max(left/uint64(holders*slicesEach), span/spanGrowth, leastSpan))
+	s := &slice{above: r.cut, through: min(r.cut+span, r.horizon())}
+	if left == 0 {
+		s.through, r.complete = wire.MaxHeight, true
+	}
 	r.slices, r.cut = append(r.slices, s), s.through
 	return s
 }
@@ -243,14 +323,26 @@ func (r *Reader) openSlice(now mono.Time, h *holder, s *slice) {
 	q := Request{Top: s.above, Floor: r.config.Member.FetchFrom(), After: s.after}
 	if s == r.slices[0] && !r.Verifying() {
 		gaps := r.gaps()
-		q = r.requestFor(d, gaps, gaps)
+		q = r.requestFor(d, gaps, r.wantsOfAny(gaps))
 	}
 	if h.slices == 0 {
-		h.heardAt = now
+		h.openedAt, h.heardAt = now, now
 	}
-	q.Through, q.Once = s.through, true
-	d.slice, d.top, s.read, h.slices, h.busy = s, min(s.above, s.through), d, h.slices+1, false
+	if q.Through, q.Once = s.through, true; s.through == wire.MaxHeight && r.Interval == 0 {
+		q.Through, q.Once = 0, false
+	}
+	d.slice, d.top, s.read, h.slices, h.busy = s, min(max(s.above, s.reached), s.through), d, h.slices+1, false
 	r.call(now, d, &q)
+}
+
+// wantsOfAny returns, in ascending order, the lowest of the gaps and of the keepers' heads that the member lacks.
+func (r *Reader) wantsOfAny(gaps []wire.ID) []wire.ID {
+	ids := slices.Clone(gaps)
+	for _, h := range r.keepers {
+		ids = append(ids, r.wantsOf(h, nil)...)
+	}
+	ids = ascending(ids)
+	return ids[:min(len(ids), maxWanted)]
 }
 
 // release ends the read of a slice, if it has one. Another holder can go on from what has come.
@@ -278,17 +370,25 @@ func (r *Reader) dropHolder(h *holder) {
 func (r *Reader) sliceEnded(now mono.Time, d *read, err error) {
 	s, h := d.slice, d.holder
 	r.release(s)
+	reached := max(s.above, s.reached)
 	switch {
-	case err != nil || d.atEnd && s.above < min(s.through, r.goal()):
+	case err != nil || d.atEnd && reached < min(s.through, r.goal()):
 		r.dropHolder(h)
 		h.restUntil = now.Add(refusedRest)
-	case d.atEnd && s.above >= r.goal():
-		s.whole, r.complete = true, true
+	case d.atEnd && reached < s.through:
+		// Another helper has named a greater top, rightly or not. The last slice begins here.
+		s.whole, r.complete, r.cut = true, s.through == wire.MaxHeight, reached
 		r.dropSlices(slices.Index(r.slices, s) + 1)
+		for _, other := range r.helpers {
+			other.top = min(other.top, reached)
+		}
 	default:
 		took, span := max(now.Sub(d.openedAt), r.sliceTime()/spanGrowth), cmp.Or(h.span, r.span)
 		fitting := float64(s.through-d.top) * r.sliceTime().Seconds() / took.Seconds()
+		if h.span == 0 { // the first has waited for a handshake
+			fitting = max(fitting, float64(span))
+		}
 		h.span = min(max(uint64(fitting), span/2, leastSpan), span*spanGrowth, maxSpan)
-		s.whole, r.span, r.proved = true, h.span, max(r.proved, min(s.above, s.through))
+		s.whole, r.span = true, h.span
 	}
 }

@@ -13,6 +13,7 @@ type Log interface {
 	FirstAbove(height uint64) store.Cursor
 	BytesFrom(from store.Cursor) int64
 	Scan(from store.Cursor, bytes int, wanted func(wire.ID) bool) (records []store.Stored, next store.Cursor, ended bool)
+	Top() uint64
 	// Bundle returns one that may be served, or nil. Only wanted IDs need it.
 	Bundle(id wire.ID) *wire.Bundle
 }

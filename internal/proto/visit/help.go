@@ -1,7 +1,7 @@
 package visit
 
 import (
-	"cmp"
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -12,28 +12,36 @@ import (
 	"kestrel.example/skein/internal/proto/feed"
 )
 
-// A member that has just got much history offers it to others, by a call that one keeper answers once a visitor needs
-// help. It offers again whenever it serves nobody, so the load follows the capacity with no accounts at the keeper.
+// A member that has much history offers it to others, by a call that one keeper answers once a visitor needs help. It offers
+// again whenever it serves nobody, so the load follows the capacity with no accounts at the keeper. A member that is still catching
+// up offers what it has so far, so the supply grows with the demand.
 
 const (
 	// worthOffering is by how many bytes the log must grow before the member offers, and again after each offer in vain.
 	worthOffering = 512 << 10
-	// offerGap is the least time between two offers. The last visitor's load shows by then.
-	offerGap = 750 * time.Millisecond
-	// maxUnreached is after how many introductions in a row with no read a member concludes that nobody can reach it.
-	maxUnreached = 3
-	// A helper serves up to maxHelped readers of one channel at once, with up to maxSlices reads each.
-	maxHelped, maxSlices = 2, 8
-	// maxHelpers is how many a keeper introduces at once, and referGap the least time between two requests for that.
+	// A visitor that was introduced gets offerGap to begin its read. It may not need to. But after usualUnreached in a row the
+	// member is probably hard to reach, and the gap doubles with each further one, up to maxUnreached.
+	offerGap, usualUnreached, maxUnreached = 500 * time.Millisecond, 3, 9
+	// A helper looks every helpCheck whether it is free again, and what its uplink has to spare.
+	helpCheck = 100 * time.Millisecond
+	// A helper serves the backlogs of up to maxHelped readers of one channel at once. It has up to maxReads, followers included.
+	maxHelped, maxReads = 2, 12
+	// maxHelpers is how many a keeper introduces at once, and referGap the least time from a request for that in vain to the next.
 	maxHelpers, referGap = 6, 300 * time.Millisecond
+	// A keeper's word on an owned channel's records counts for recordsLife, if no watch renews it.
+	recordsLife = 5 * time.Second
 )
 
 // Spare is what a member can do for other visitors.
 type Spare struct {
-	// Rate is in bytes a second, and 0 if it can do nothing.
+	// Rate is the most that it may send them, in bytes a second. It is 0 if it can do nothing.
 	Rate float64
 	// Public is true if anybody can send it a first packet, and Relays if it is in the mesh.
 	Public, Relays bool
+	// Symmetric is true if it is known to be behind a NAT through which only public members can be reached.
+	Symmetric bool
+	// Informed is true if it has compared an owned channel's records with its neighbours.
+	Informed bool
 }
 
 type helping struct {
@@ -44,29 +52,37 @@ type helping struct {
 	// idleBytes is the size of the log at the last wake, or offer in vain.
 	idleBytes int64
 	// needed is true if the member has itself found a keeper busy since then.
-	needed    bool
+	needed bool
+	// unreached counts the introductions since the last read.
 	unreached int
+	// informed is true while it may take its records for the latest.
+	informed bool
+	// look is its latest one, which began at lookAt.
+	look   Round
+	lookAt mono.Time
 }
 
 func (v *Visitor) stopHelping() {
 	v.Sessions.Cancel(v.offer)
-	v.helping = helping{offerSeat: int(v.Self[1]) % fleet.Seats, idleBytes: v.member.Bytes()}
+	v.helping = helping{offerSeat: int(v.Self[1]) % fleet.Seats, idleBytes: v.member.Bytes(), informed: v.informed, look: v.look, lookAt: v.lookAt}
 }
 
 func (v *Visitor) tickHelp(now mono.Time) {
-	if v.server != nil {
-		v.server.Tick(now)
-		v.tickBy(v.server.Deadline())
+	if v.look != v.begun {
+		v.look, v.lookAt = v.begun, now
+	}
+	if v.server != nil && v.tickServing(now) {
+		return
 	}
 	if v.offer != nil && v.failing(v.offerSeat) {
 		v.Sessions.Cancel(v.offer)
 		v.offer, v.offerSeat = nil, (v.offerSeat+1)%fleet.Seats
 	}
-	if v.offer != nil || len(v.rounds) > 0 {
+	if v.offer != nil {
 		return
 	}
 	bytes := v.member.Bytes()
-	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < worthOffering && !v.needed {
+	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < worthOffering && (!v.needed || len(v.rounds) > 0) {
 		return
 	}
 	if now < v.offerAt {
@@ -74,25 +90,55 @@ func (v *Visitor) tickHelp(now mono.Time) {
 		return
 	}
 	v.offerAt = now.Add(offerGap)
-	switch spare := v.member.Spare(); {
-	case spare.Rate == 0:
-	case v.unreached == maxUnreached:
-		v.stopHelping()
-	case v.server != nil && v.server.Streams() > 0:
-		v.tickBy(v.offerAt)
-	default:
-		v.offer = v.ask(now, v.offerSeat, kindOffer, []byte{flag(spare.Public)*byte(public) | flag(spare.Relays)*byte(relays)}, v.meet)
-	}
-}
-
-func (v *Visitor) meet(now mono.Time, _ standing, rest *wire.Reader) {
-	visitors, rate := readParties(rest), v.member.Spare().Rate
-	if len(visitors) == 0 || rate == 0 {
-		v.stopHelping()
+	spare := v.member.Spare()
+	if spare.Rate == 0 || !v.isInformed(now) || v.referral != nil && v.referral.symmetric {
 		return
 	}
-	v.offer, v.offerAt, v.unreached = nil, now.Add(offerGap), v.unreached+1
-	v.member.Invite(visitors[0].Addr, rate)
+	t, top := traits(flag(spare.Public))*public|traits(flag(spare.Relays))*relays, uint64(0)
+	if len(v.rounds) > 0 || v.reader.Lag(now) >= feed.CatchUpLag {
+		top = max(v.member.Top(), 1)
+	}
+	v.offer = v.ask(now, v.offerSeat, kindOffer, binary.AppendUvarint([]byte{byte(t)}, top), func(now mono.Time, _ standing, rest *wire.Reader) {
+		v.meet(now, readParties(rest), top > 0)
+	})
+}
+
+// tickServing reports whether the member is sending a backlog.
+func (v *Visitor) tickServing(now mono.Time) bool {
+	if v.server.Streams() == 0 {
+		return false
+	}
+	v.informed = v.isInformed(now)
+	v.Sessions.Yield(v.member.Spare().Rate)
+	v.server.Tick(now)
+	v.tickBy(min(v.server.Deadline(), now.Add(helpCheck)))
+	return v.server.Backlogs(v.Self) > 0
+}
+
+// isInformed reports whether a ban would have reached the member by now. Whoever serves must enforce bans, and an open channel has none.
+func (v *Visitor) isInformed(now mono.Time) bool {
+	papers := v.member.Papers()
+	if papers == nil {
+		return true
+	}
+	if _, digest := v.differing(papers.Digest()); digest != 0 {
+		return false
+	}
+	looked := len(v.rounds) > 0 && v.rounds[len(v.rounds)-1].answered() && v.look == v.begun && now.Sub(v.lookAt) < recordsLife
+	return looked || v.current && !v.failing(v.watched) || v.member.Spare().Informed
+}
+
+// meet takes the answer to an offer. A keeper soon returns that of a member that is behind, which then has more to offer.
+func (v *Visitor) meet(now mono.Time, visitors []fleet.Keeper, behind bool) {
+	switch rate := v.member.Spare().Rate; {
+	case len(visitors) > 0 && rate > 0:
+		v.offer, v.offerAt, v.unreached = nil, now.Add(offerGap<<max(v.unreached-usualUnreached, 0)), min(v.unreached+1, maxUnreached)
+		v.member.Invite(visitors[0].Addr, rate)
+	case behind:
+		v.offer = nil
+	default:
+		v.stopHelping()
+	}
 }
 
 // Help answers a request to a member that is no keeper. Find returns its visitor of a channel, or nil.
@@ -100,23 +146,29 @@ func Help(now mono.Time, find func(wire.ChannelID) *Visitor, request session.Req
 	r := wire.NewReader(request.Body)
 	k, channel, shown := readHeading(&r)
 	v, q := find(channel), feed.ReadRequest(&r)
+	if v != nil {
+		v.informed = v.isInformed(now)
+	}
 	if request.Early || k != kindRead || r.Err() != nil || v == nil || !shown.equal(prove(v.Secret, request.From(), v.Self)) ||
 		!v.helps(request.From()) || max(q.Top+1, q.Floor) < v.member.FetchFrom() {
 		request.Answer(standing{refusal: fleet.Barred}.append(nil))
 		return
 	}
 	if v.unreached = 0; v.server == nil {
-		v.server = feed.NewServer(v.member, helper{v}, false)
+		v.server = feed.NewServer(v.member, helper{v}, true)
 	}
-	if own, others := v.server.OtherReaders(request.From()); own >= maxSlices || others >= maxHelped {
+	if v.server.Backlogs(request.From()) >= maxHelped || v.server.Streams() >= maxReads {
 		request.Answer(helper{v}.Busy(request))
 		return
 	}
+	q.Once = q.Once || v.reader.Secondhand() || v.reader.Lag(now) >= feed.CatchUpLag || len(v.rounds) > 0 // only a live member is followed
 	v.server.Serve(now, request, &q)
+	v.tickBy(now.Add(helpCheck))
+	v.Touch()
 }
 
 func (v *Visitor) helps(key wire.Key) bool {
-	return v.awake && v.member.Serves(key) && v.member.Spare().Rate > 0
+	return v.awake && v.informed && v.member.Serves(key) && v.member.Spare().Rate > 0
 }
 
 // helper is a member as its feed.Server sees it.
@@ -146,15 +198,20 @@ type referral struct {
 	call    *session.Call
 	askAt   mono.Time
 	referee int
-	// seenAs is its address as the first busy keeper saw it. Symmetric is true if two have differed.
+	// seenAs is its address as the keeper in the seat seenBy has seen it. Symmetric is true if another has seen a different one.
 	seenAs    netip.AddrPort
+	seenBy    int
 	symmetric bool
 }
 
-func (v *Visitor) foundBusy(seenAs netip.AddrPort) {
-	r := v.needHelp()
-	r.seenAs = cmp.Or(r.seenAs, seenAs)
-	r.symmetric = r.symmetric || seenAs != r.seenAs
+// foundBusy takes the member's address as the keeper that refuses its read sees it.
+func (v *Visitor) foundBusy(seenAs netip.AddrPort) { v.needHelp().noteSeen(v.readSeat(), seenAs) }
+
+func (r *referral) noteSeen(seat int, seenAs netip.AddrPort) {
+	if !r.seenAs.IsValid() || seat == r.seenBy && seat >= 0 {
+		r.seenAs, r.seenBy = seenAs, seat
+	}
+	r.symmetric = r.symmetric || seenAs.IsValid() && seenAs != r.seenAs
 }
 
 func (v *Visitor) needHelp() *referral {
@@ -164,7 +221,8 @@ func (v *Visitor) needHelp() *referral {
 	return v.referral
 }
 
-// seekHelper asks the keepers in turn for so many helpers.
+// seekHelpers asks the keepers in turn for so many helpers. A keeper compares the address that it sees with the one that another
+// has seen, and so gives a member behind a symmetric NAT only helpers that it can reach.
 func (v *Visitor) seekHelpers(now mono.Time, count int) {
 	r := v.needHelp()
 	if r.call != nil && !v.Sessions.Failing(r.call.To) {
@@ -175,11 +233,22 @@ func (v *Visitor) seekHelpers(now mono.Time, count int) {
 		return
 	}
 	v.Sessions.Cancel(r.call)
-	r.referee, r.askAt = (r.referee+1)%fleet.Seats, now.Add(referGap)
-	r.call = v.ask(now, r.referee, kindRefer, []byte{byte(min(count, maxHelpers)), flag(r.symmetric)}, func(now mono.Time, _ standing, rest *wire.Reader) {
-		r.call = nil
-		for _, p := range readParties(rest) {
-			v.reader.AddHelper(now, p)
+	if r.referee = (r.referee + 1) % fleet.Seats; r.askAt == 0 && r.referee == r.seenBy {
+		r.referee = (r.referee + 1) % fleet.Seats
+	}
+	seat := r.referee
+	q := referRequest{min(count, maxHelpers), r.symmetric || v.member.Spare().Symmetric, v.reader.Cut(), uint64(v.reader.Helpers()), r.seenAs}
+	r.askAt = now.Add(referGap)
+	r.call = v.ask(now, seat, kindRefer, q.append(nil), func(now mono.Time, _ standing, rest *wire.Reader) {
+		helpers, top := readParties(rest), optional(rest)
+		if r.call = nil; rest.Len() > 0 {
+			r.noteSeen(seat, rest.Addr())
+		}
+		if len(helpers) > 0 {
+			r.askAt = now
+		}
+		for _, helper := range helpers {
+			v.reader.AddHelper(now, helper, top)
 		}
 	})
 }

@@ -23,6 +23,10 @@ const (
 	swampedWait, swampedFor = 500 * time.Millisecond, 200 * time.Millisecond
 	// offerLife is how long a desk holds an offer that nobody needs.
 	offerLife = time.Minute
+	// It holds that of a member that is behind for partialLife. For one visitor it passes over up to maxPassed offers of each list.
+	partialLife, maxPassed = 2 * time.Second, 64
+	// A visitor for whom there is no offer waits for one for up to pleaLife.
+	pleaLife = time.Second
 	// It holds up to maxOffers while somebody has asked for help within that time, and otherwise spareOffers.
 	maxOffers, spareOffers = 8192, 64
 )
@@ -69,7 +73,7 @@ func (a *Allowance) Seeds(now mono.Time) int {
 	return max(fewSeeds, int(cmp.Or(a.Mbit, 1000)/mbitPerSeed))
 }
 
-// traits says, in an offer, what kind of helper a member is. The lower ones are given out first.
+// traits says, in an offer, what kind of helper a member is.
 type traits byte
 
 const (
@@ -80,57 +84,178 @@ const (
 	traitKinds = 1 << iota
 )
 
-// referring is a desk's part in that.
-type referring struct {
-	// offers holds those that wait, oldest first. Help is in demand until wantedUntil.
-	offers      [traitKinds][]waiter
-	wantedUntil mono.Time
+// offer is a helper's call that waits.
+type offer struct {
+	waiter
+	traits traits
+	// top is the greatest height in the log of a helper that is behind, and otherwise 0.
+	top uint64
 }
 
-func (d *Desk) takeOffer(now mono.Time, request session.Request, t traits) {
-	limit := spareOffers
+// partial is the list of offers from helpers that are behind. The other lists are by traits.
+const partial = traitKinds
+
+// plea is a visitor's call that waits for an offer.
+type plea struct {
+	waiter
+	symmetric bool
+	// least is the height that a helper which is behind must have passed, or 0 if the visitor takes no such helper.
+	least uint64
+}
+
+func (p *plea) suits(o *offer) bool {
+	return (!p.symmetric || o.traits&public != 0) && (o.top == 0 || p.least > 0 && o.top > p.least) && o.From() != p.From()
+}
+
+// referring is a desk's part in that.
+type referring struct {
+	// offers holds those that wait, oldest first. Help is in demand until wantedUntil, and more is expected until offeredUntil.
+	offers                    [traitKinds + 1][]offer
+	wantedUntil, offeredUntil mono.Time
+	// pleas holds those that wait, oldest first. The lists are by how many helpers the visitor has, and for each number that of the
+	// visitors behind symmetric NATs comes first, since few can help those.
+	pleas [2 * maxHelpers][]plea
+}
+
+// caller is an offer or a plea.
+type caller interface{ waiting() waiter }
+
+func (w waiter) waiting() waiter { return w }
+
+// takeFirst removes and returns the oldest call that suits, among the first maxPassed. It drops those whose sessions have ended.
+func takeFirst[C caller](list *[]C, suits func(*C) bool) (found C, ok bool) {
+	for i := 0; i < min(len(*list), maxPassed); {
+		calls := *list
+		found = calls[i]
+		open := found.waiting().Open()
+		if open && !suits(&found) {
+			i++
+			continue
+		}
+		copy(calls[1:], calls[:i])
+		clear(calls[:1])
+		if *list = calls[1:]; open {
+			return found, true
+		}
+	}
+	return found, false
+}
+
+// expire answers the calls that have waited in vain.
+func expire[C caller](now mono.Time, d *Desk, lists [][]C) {
+	for i, calls := range lists {
+		for ; len(calls) > 0 && calls[0].waiting().until <= now; calls = calls[1:] {
+			d.answer(calls[0].waiting().Request, appendParties(nil, nil))
+		}
+		if lists[i] = nil; len(calls) > 0 {
+			lists[i], d.due = calls, min(d.due, calls[0].waiting().until)
+		}
+	}
+}
+
+// optional reads a last field that earlier releases leave out.
+func optional(r *wire.Reader) uint64 {
+	if r.Len() == 0 {
+		return 0
+	}
+	return r.Height()
+}
+
+func (d *Desk) takeOffer(now mono.Time, request session.Request, r *wire.Reader) {
+	o := offer{waiter{Request: request, until: now.Add(offerLife)}, traits(r.Byte()) % traitKinds, optional(r)}
+	if r.Err() != nil {
+		return
+	}
+	d.offeredUntil = now.Add(offerLife)
+	for i := range d.pleas {
+		if p, found := takeFirst(&d.pleas[i], func(p *plea) bool { return p.suits(&o) }); found {
+			d.introduce(p.Request, []offer{o})
+			return
+		}
+	}
+	offers, limit := &d.offers[o.traits], spareOffers
+	if o.top > 0 {
+		offers, o.until = &d.offers[partial], now.Add(partialLife)
+	}
 	if now < d.wantedUntil {
 		limit = maxOffers
 	}
-	if offers := &d.offers[t%traitKinds]; len(*offers) < limit/traitKinds {
-		*offers = append(*offers, waiter{Request: request, until: now.Add(offerLife)})
-		d.due = min(d.due, now.Add(offerLife))
-		d.shelf.Touch()
-	} else {
+	if len(*offers) >= limit/traitKinds {
 		d.answer(request, appendParties(nil, nil))
+		return
 	}
+	*offers, d.due = append(*offers, o), min(d.due, o.until)
+	d.shelf.Touch()
 }
 
 func (d *Desk) expireOffers(now mono.Time) {
-	for t, offers := range d.offers {
-		for ; len(offers) > 0 && offers[0].until <= now; offers = offers[1:] {
-			d.answer(offers[0].Request, appendParties(nil, nil))
-		}
-		if d.offers[t] = nil; len(offers) > 0 {
-			d.offers[t], d.due = offers, min(d.due, offers[0].until)
-		}
-	}
+	expire(now, d, d.offers[:])
+	expire(now, d, d.pleas[:])
 }
 
-// refer introduces a visitor and up to count helpers to each other.
-func (d *Desk) refer(now mono.Time, request session.Request, count int, symmetric bool) {
-	d.wantedUntil = now.Add(offerLife)
-	visitor := appendParties(nil, []fleet.Keeper{partyOf(request)})
-	var helpers []fleet.Keeper
-	for t := range traits(traitKinds) {
-		offers := d.offers[t]
-		for ; len(offers) > 0 && len(helpers) < count && (t&public != 0 || !symmetric); offers = offers[1:] {
-			if o := offers[0].Request; o.Open() && o.From() == request.From() {
-				d.answer(o, appendParties(nil, nil))
-			} else if o.Open() {
-				d.answer(o, visitor)
-				helpers = append(helpers, partyOf(o))
-			}
-			offers[0] = waiter{}
-		}
-		d.offers[t] = offers
+// referRequest asks a keeper for helpers. Earlier releases send only the first two fields.
+type referRequest struct {
+	count     int
+	symmetric bool
+	// The visitor wants what lies above the height from, and has so many helpers already.
+	from, has uint64
+	// seenAs, if valid, is its address as some keeper has seen it.
+	seenAs netip.AddrPort
+}
+
+func (q referRequest) append(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(q.count), flag(q.symmetric)), q.from), q.has)
+	if q.seenAs.IsValid() {
+		b = wire.AppendAddr(b, q.seenAs)
 	}
-	d.answer(request, appendParties(nil, helpers))
+	return b
+}
+
+func readReferRequest(r *wire.Reader) referRequest {
+	q := referRequest{count: r.Count(maxHelpers), symmetric: r.Byte() == 1, from: optional(r), has: min(optional(r), maxHelpers-1)}
+	if r.Len() > 0 {
+		q.seenAs = r.Addr()
+	}
+	return q
+}
+
+// refer finds helpers for a visitor. Those that can help the fewest visitors go first.
+func (d *Desk) refer(now mono.Time, request session.Request, r *wire.Reader) {
+	q := readReferRequest(r)
+	if r.Err() != nil {
+		return
+	}
+	p := plea{waiter: waiter{Request: request, until: now.Add(pleaLife)}, symmetric: q.symmetric || q.seenAs.IsValid() && q.seenAs != request.Addr()}
+	if d.wantedUntil = now.Add(offerLife); q.from > 0 { // the visitor would soon overtake a helper that is only just ahead
+		p.least = q.from + (max(d.shelf.Top(), q.from)-q.from)/4
+	}
+	var offers []offer
+	for _, list := range [...]traits{partial, 0, relays, public, public | relays} {
+		for len(offers) < q.count {
+			o, found := takeFirst(&d.offers[list], p.suits)
+			if !found {
+				break
+			}
+			offers = append(offers, o)
+		}
+	}
+	pleas := &d.pleas[2*q.has+uint64(flag(!p.symmetric))]
+	if len(offers) > 0 || now >= d.offeredUntil || len(*pleas) >= maxOffers/traitKinds {
+		d.introduce(request, offers)
+		return
+	}
+	*pleas, d.due = append(*pleas, p), min(d.due, p.until)
+	d.shelf.Touch()
+}
+
+// introduce tells a visitor and some helpers of each other.
+func (d *Desk) introduce(visitor session.Request, offers []offer) {
+	var helpers []fleet.Keeper
+	for _, o := range offers {
+		d.answer(o.Request, appendParties(nil, []fleet.Keeper{partyOf(visitor)}))
+		helpers = append(helpers, partyOf(o.Request))
+	}
+	d.answer(visitor, wire.AppendAddr(binary.AppendUvarint(appendParties(nil, helpers), d.shelf.Top()), visitor.Addr()))
 }
 
 func partyOf(r session.Request) fleet.Keeper { return fleet.Keeper{Key: r.From(), Addr: r.Addr()} }

@@ -1,0 +1,72 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+)
+
+// This file decides when the keepers are not enough for a reader, and how many helpers it asks for.
+
+const (
+	// maxHelpers is how many a reader uses at once.
+	maxHelpers = 6
+	// A line is congested while its cells wait for over longQueue, and has room while they wait for under shortQueue.
+	longQueue, shortQueue = 100 * time.Millisecond, 10 * time.Millisecond
+	// A keeper's read is slow if it brings under ampleRate bytes a second on a line with room, and has over slowRest to go.
+	ampleRate, slowRest = 1 << 20, time.Second
+)
+
+// outruns reports whether the keepers give the reader less than its line could take.
+func (r *Reader) outruns(now mono.Time) bool {
+	return !r.Late && (r.Stalled(now) && (r.starved || !r.congested(now)) || r.isSlow(now))
+}
+
+// congested reports whether the line or the network is full. Further holders would then only add to its queue.
+func (r *Reader) congested(now mono.Time) bool { return r.config.Sessions.Line(now).Queue > longQueue }
+
+// isSlow reports whether a keeper has admitted the read, and gives it too small a share of its budget. A long read then has far to
+// go, and a follower stays behind.
+func (r *Reader) isSlow(now mono.Time) bool {
+	d, intake := r.read, r.config.Intake
+	if d == nil || d.atEnd || intake.queued > batchBytes || r.config.Sessions.Line(now).Queue >= shortQueue {
+		return false
+	}
+	flowing := min(now.Sub(d.openedAt), r.Lag(now)) - 2*r.config.Sessions.Trip()
+	if flowing < stall || float64(intake.total-d.totalBefore) >= ampleRate*(now.Sub(d.openedAt)-2*r.config.Sessions.Trip()).Seconds() {
+		return false
+	}
+	if d.ended || d.reached >= r.goal() {
+		return true
+	}
+	return d.reached > d.top && flowing.Seconds()*float64(r.goal()-d.reached) > slowRest.Seconds()*float64(d.reached-d.top)
+}
+
+// triesAnother reports whether one keeper has said that it is busy, and the next has yet to answer.
+func (r *Reader) triesAnother(now mono.Time) bool {
+	d := r.read
+	busy := func(h *holder) bool { return h.busy && now < h.restUntil }
+	return d != nil && !d.atEnd && d.heardAt == d.openedAt && slices.ContainsFunc(r.keepers, busy)
+}
+
+// waitsForSlice reports whether the first slice has no holder, or a late one.
+func (r *Reader) waitsForSlice(now mono.Time) bool {
+	return len(r.slices) > 0 && !r.slices[0].whole && (r.slices[0].read == nil || r.isLate(now, r.slices[0].read))
+}
+
+// Secondhand reports whether the reader follows a helper.
+func (r *Reader) Secondhand() bool { return r.read != nil && r.read.holder.helper }
+
+// Helpers returns how many the reader has.
+func (r *Reader) Helpers() int { return len(r.helpers) }
+
+// HelpersWanted returns how many more helpers the reader could use. It allows for a window that is still growing.
+func (r *Reader) HelpersWanted(now mono.Time) int {
+	slicesOn := r.Slicing() && (!r.complete || len(r.helpers) < 2 && r.waitsForSlice(now)) && !r.congested(now)
+	if r.Late && !r.Slicing() || !slicesOn && !r.outruns(now) && !r.triesAnother(now) {
+		return 0
+	}
+	slicesLeft := 2 + (max(r.horizon(), r.Cut())-r.Cut())/max(r.span, firstSpan)
+	return max(int(min(uint64(3*r.width(now)), maxHelpers, slicesLeft))-len(r.helpers), 0)
+}
