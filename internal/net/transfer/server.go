@@ -125,7 +125,7 @@ func (s *Server) Flush(now mono.Time) {
 		turn := maxRun
 		if s.budget.Rate > 0 {
 			if s.spent.Left(now, s.budget) <= 0 {
-				s.resumeAt, s.yielder.held = s.spent.Refilled(now, s.budget), true
+				s.resumeAt = s.spent.Refilled(now, s.budget)
 				return
 			}
 			if len(s.fresh)+len(s.backlogged) > 1 || s.budget.Rate*turnTime.Seconds() < maxRun*cellSize {
@@ -133,7 +133,7 @@ func (s *Server) Flush(now mono.Time) {
 			}
 		}
 		sender := s.next(now)
-		if !sender.backlog { // a short read leaves whole, as the answer to a call would
+		if !sender.backlog && s.yielder.rate == 0 { // a short read leaves whole, unless that could fill a phone's uplink
 			turn = maxRun
 		}
 		sender.queued = false

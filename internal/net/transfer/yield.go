@@ -18,11 +18,13 @@ const (
 	// That queue must stand for yieldAfter. The bursts of live traffic pass sooner, and sending less would not shorten them.
 	yieldAfter = 100 * time.Millisecond
 	// The budget starts at firstYield bytes a second, and never falls under leastYield.
-	firstYield, leastYield = 256 << 10, 8 << 10
+	firstYield, leastYield = 256 << 10, 16 << 10
 	// A cut aims at yieldCut of the rate that would have left the queue as it was.
 	yieldCut = 0.85
-	// After a cut the budget rises by firstRise in a round trip. Each further step is riseGrowth times as large, up to a doubling.
-	firstRise, riseGrowth = 0.005, 1.3
+	// After a cut the budget rises by firstRise in a round trip. Each further step is riseGrowth times as large, up to mostRise.
+	firstRise, riseGrowth, mostRise = 0.005, 1.3, 0.1
+	// It rises only while the server uses usedShare of it.
+	usedShare = 0.5
 	// sentMemory is the time over which a server averages what it sends.
 	sentMemory = 200 * time.Millisecond
 )
@@ -31,9 +33,8 @@ const (
 type yielder struct {
 	// rate is what it has found, and ceiling what the owner allows, in bytes a second.
 	rate, ceiling float64
-	// rise is the part by which the rate next grows. Held is true if a sender has waited for the budget since the last change.
+	// rise is the part by which the rate next grows. Until the first cut it doubles.
 	rise float64
-	held bool
 	// Reports before riseAt or cutAt may still describe the rate before the last change.
 	riseAt, cutAt mono.Time
 	sent          flow.Meter
@@ -65,30 +66,23 @@ func (s *Server) steer(now mono.Time, queue, trip time.Duration, stands bool) {
 	y := &s.yielder
 	switch {
 	case stands && now >= y.cutAt:
-		sent := max(y.sent.Rate(now, sentMemory), s.budget.Rate/2)
+		sent := max(y.sent.Rate(now, sentMemory), s.budget.Rate/4)
 		draining := max(1-float64(queue)/float64(2*max(trip, queue)), 0.5)
 		y.rate, y.rise = max(min(s.budget.Rate, sent)*draining*yieldCut, leastYield), firstRise
 		y.cutAt, y.riseAt = now.Add(trip+queue), now.Add(2*trip+queue)
-	case queue <= yieldQueue && y.held && y.rate < y.ceiling && now >= y.riseAt:
-		y.rate, y.rise, y.riseAt = min(y.rate*(1+y.rise), y.ceiling), min(y.rise*riseGrowth, 1), now.Add(trip)
+	case queue <= yieldQueue && y.rate < y.ceiling && now >= y.riseAt && y.sent.Rate(now, sentMemory) >= usedShare*y.rate:
+		y.rate, y.rise, y.riseAt = min(y.rate*(1+y.rise), y.ceiling), max(y.rise, min(y.rise*riseGrowth, mostRise)), now.Add(trip)
 	default:
 		return
 	}
-	y.held = false
 	s.Yield(y.ceiling)
 }
 
-// serverQueue returns how long the flow's cells have waited at its server's end. What all flows with a backlog have in common
-// is taken for the reader's own line, and left to its window. So is the whole queue of a flow that is alone.
+// serverQueue returns how long the flow's cells have waited at its server's end. The usual wait of all the reader's cells
+// is put down to its own line and left to its window. So a flow that is alone reports none.
 func (f *Flow) serverQueue(now mono.Time) time.Duration {
 	if !f.backlog || now.Sub(f.waitingSince) > yieldAfter { // the last cell's wait says nothing of the present
 		return 0
 	}
-	common := f.path.queue()
-	for _, other := range f.reader.flows {
-		if other != f && other.path.started && other.hungry(now) {
-			common = min(common, other.path.queue())
-		}
-	}
-	return max(f.path.queue()-common-f.path.jitter.value, 0)
+	return max(f.path.queue()-f.reader.window.queue-f.path.jitter.value, 0)
 }

@@ -26,11 +26,9 @@ const (
 	sliceTime, sliceTrips = 600 * time.Millisecond, 6
 	// The first slice spans firstSpan heights. After that a holder's span follows its speed, by a factor of up to spanGrowth for each slice.
 	firstSpan, leastSpan, maxSpan, spanGrowth = 8, 1, 1 << 16, 4
-	// The reader has one slice on its way, and one more for each cellsEach of its window. A sleep loses the slices after the
+	// The reader has one slice on its way for each cellsEach of its window. A sleep loses the slices after the
 	// first, so a thin line must not be shared among many.
 	cellsEach = 8
-	// A line that is full with under thinWindow cells gets only one.
-	thinWindow = 24
 	// No slice is cut while there are slicesAhead for each holder, or while a node's slices hold aheadBytes that wait for an earlier one.
 	slicesAhead, aheadBytes = 8, 4 << 20
 	// maxRepairs is how many holders in a row are asked for what a slice has left out, before the keepers are.
@@ -80,13 +78,9 @@ func (r *Reader) Cut() uint64 {
 	return max(r.cut, r.config.Member.Top(), r.config.Member.FetchFrom(), 1)
 }
 
-// width returns how many slices the line can take at once.
+// width returns how many slices the line can take at once. With only one, a holder's thin uplink would pass for a thin line.
 func (r *Reader) width(now mono.Time) int {
-	line := r.config.Sessions.Line(now)
-	if line.Window < thinWindow && line.Queue >= shortQueue {
-		return 1
-	}
-	return 1 + line.Window/cellsEach
+	return max(r.config.Sessions.Line(now).Window/cellsEach, 2)
 }
 
 // goal returns the greatest height that a keeper has named.
@@ -222,12 +216,15 @@ func (r *Reader) assignSlices(now mono.Time) {
 	for held := range slicesEach {
 		for _, h := range holders {
 			unreached := h.span == 0 && h.heardAt <= h.openedAt
-			if h.slices != held || room <= 0 || held > 0 && unreached {
+			if h.slices != held || held > 0 && unreached || now < h.restUntil {
 				continue
 			}
-			if s := r.sliceFor(now, h, max(working, len(r.helpers))); s != nil {
+			s := r.takeOver(now, h)
+			if s == nil && room > 0 {
+				s, room = r.sliceFor(max(working, len(r.helpers), 1), cmp.Or(h.span, r.span)), room-1
+			}
+			if s != nil {
 				r.openSlice(now, r.holderFor(s, h), s)
-				room--
 			}
 		}
 	}
@@ -251,27 +248,30 @@ func (r *Reader) slicers(now mono.Time) []*holder {
 	return slices.DeleteFunc(slices.Concat(r.helpers, r.keepers), idle)
 }
 
-// sliceFor returns the earliest slice that lacks a holder, or else a new one. Failing that, an idle holder takes over from a late one.
-func (r *Reader) sliceFor(now mono.Time, h *holder, holders int) *slice {
-	if now < h.restUntil {
-		return nil
-	}
+// sliceFor returns the earliest slice that lacks a holder, or else a new one of up to span heights, or nil.
+func (r *Reader) sliceFor(holders int, span uint64) *slice {
 	for i, s := range r.slices {
 		if s.read == nil && !s.whole && (i > 0 || r.mayBeginAtPosition(s)) {
 			return s
 		}
 	}
-	holders = max(holders, 1)
 	if !r.complete && len(r.slices) < slicesAhead*holders && (r.config.Intake.ahead < aheadBytes || len(r.slices) == 0) {
 		if len(r.slices) == 0 && r.handed == 0 && r.Verifying() {
 			return nil
 		}
-		return r.cutSlice(cmp.Or(h.span, r.span), holders)
+		return r.cutSlice(span, holders)
 	}
+	return nil
+}
+
+// takeOver returns a slice that it has taken from a late holder, for h, or nil.
+func (r *Reader) takeOver(now mono.Time, h *holder) *slice {
 	for _, s := range r.slices {
-		if d := s.read; d != nil && h.slices == 0 && (h.span > 0 || !d.holder.helper && h.helper) && r.isLate(now, d) {
+		if d := s.read; d != nil && d.holder != h && (h.span > 2*cmp.Or(d.holder.span, firstSpan) || h.helper && h.slices == 0 && !r.lineIsFull(now)) && r.isLate(now, d) {
 			d.holder.span, d.holder.restUntil, s.takeovers = d.holder.span/spanGrowth, now.Add(refusedRest), s.takeovers+1
-			r.release(s)
+			if r.release(s); d.holder.span == 0 { // it has never kept up
+				r.dropHolder(d.holder)
+			}
 			return s
 		}
 	}

@@ -26,11 +26,15 @@ func (r *Reader) outruns(now mono.Time) bool {
 // congested reports whether the line or the network is full. Further holders would then only add to its queue.
 func (r *Reader) congested(now mono.Time) bool { return r.config.Sessions.Line(now).Queue > longQueue }
 
+func (r *Reader) lineIsFull(now mono.Time) bool {
+	return r.config.Sessions.Line(now).Queue >= shortQueue
+}
+
 // isSlow reports whether a keeper has admitted the read, and gives it too small a share of its budget. A long read then has far to
 // go, and a follower stays behind.
 func (r *Reader) isSlow(now mono.Time) bool {
 	d, intake := r.read, r.config.Intake
-	if d == nil || d.atEnd || intake.queued > batchBytes || r.config.Sessions.Line(now).Queue >= shortQueue {
+	if d == nil || d.atEnd || intake.queued > batchBytes || r.lineIsFull(now) {
 		return false
 	}
 	flowing := min(now.Sub(d.openedAt), r.Lag(now)) - 2*r.config.Sessions.Trip()
@@ -63,7 +67,7 @@ func (r *Reader) Helpers() int { return len(r.helpers) }
 
 // HelpersWanted returns how many more helpers the reader could use. It allows for a window that is still growing.
 func (r *Reader) HelpersWanted(now mono.Time) int {
-	slicesOn := r.Slicing() && (!r.complete || len(r.helpers) < 2 && r.waitsForSlice(now)) && !r.congested(now)
+	slicesOn := r.Slicing() && (!r.complete && !r.congested(now) || len(r.helpers) < 2 && (!r.complete || r.waitsForSlice(now)))
 	if r.Late && !r.Slicing() || !slicesOn && !r.outruns(now) && !r.triesAnother(now) {
 		return 0
 	}
