@@ -64,7 +64,7 @@ func (r *Reader) Retry() {
 // KeepersTop is the greatest height in a keeper's log just now, or 0.
 func (r *Reader) AddHelper(now mono.Time, helper fleet.Keeper, keepersTop uint64) {
 	r.keepersTop = keepersTop
-	if !slices.ContainsFunc(r.helpers, func(h *holder) bool { return h.Keeper == helper }) {
+	if !slices.ContainsFunc(r.helpers, func(h *holder) bool { return h.Keeper == helper }) && (len(r.helpers) == 0 || !slices.Contains(r.shunned, helper.Key)) {
 		r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true}), min(r.due, now)
 	}
 }

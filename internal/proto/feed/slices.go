@@ -49,6 +49,8 @@ type slicing struct {
 	complete bool
 	// span is that of the holder which has last ended a slice. A new holder begins with it.
 	span uint64
+	// shunned holds the helpers that were late with their first slice.
+	shunned []wire.Key
 	// repairs counts those since the member last had all that it was handed.
 	repairs int
 }
@@ -271,6 +273,7 @@ func (r *Reader) takeOver(now mono.Time, h *holder) *slice {
 			d.holder.span, d.holder.restUntil, s.takeovers = d.holder.span/spanGrowth, now.Add(refusedRest), s.takeovers+1
 			if r.release(s); d.holder.span == 0 { // it has never kept up
 				r.dropHolder(d.holder)
+				r.shunned = append(r.shunned, d.holder.Key)
 			}
 			return s
 		}
