@@ -33,6 +33,8 @@ const (
 	slicesAhead, aheadBytes = 8, 4 << 20
 	// maxRepairs is how many holders in a row are asked for what a slice has left out, before the keepers are.
 	maxRepairs = 2
+	// A keeper gets no slice of the last keepersLead heights, if helpers can send those.
+	keepersLead = 32
 	// maxTakeovers is how often a slice may pass from a late holder to an idle one.
 	maxTakeovers = 3
 	// A keeper that is too busy for a slice is left alone for sliceRest, while there are other holders.
@@ -138,7 +140,7 @@ func (r *Reader) tickSlices(now mono.Time) {
 		return
 	}
 	if r.handOver(); r.standsFirst() && !r.Verifying() && r.repairs == 0 {
-		r.promote()
+		r.promote(now)
 		return
 	}
 	r.assignSlices(now)
@@ -174,13 +176,14 @@ func (r *Reader) standsFirst() bool {
 }
 
 // promote ends the slicing, and makes the first slice the reader's read.
-func (r *Reader) promote() {
+func (r *Reader) promote(now mono.Time) {
 	s := r.slices[0]
 	d := s.read
 	r.queueBatches(s)
 	d.slice, s.read, d.holder.slices = nil, nil, d.holder.slices-1
 	r.endSlices()
 	r.read, d.holder.asked = d, map[wire.ID]bool{}
+	d.openedAt, d.totalBefore = now, r.config.Intake.total // it is judged from now on
 	r.takeNext()
 }
 
@@ -211,9 +214,11 @@ func (r *Reader) handOver() {
 
 // assignSlices gives a slice to each holder that has room for one, in turn.
 func (r *Reader) assignSlices(now mono.Time) {
-	holders, room, working := r.slicers(now), r.width(now), 0
-	for _, h := range holders {
-		room, working = room-h.slices, working+min(h.slices, 1)
+	holders, room := r.slicers(now), r.width(now)
+	for _, s := range r.slices {
+		if s.read != nil {
+			room--
+		}
 	}
 	for held := range slicesEach {
 		for _, h := range holders {
@@ -223,7 +228,7 @@ func (r *Reader) assignSlices(now mono.Time) {
 			}
 			s := r.takeOver(now, h)
 			if s == nil && room > 0 {
-				s, room = r.sliceFor(max(working, len(r.helpers), 1), cmp.Or(h.span, r.span)), room-1
+				s, room = r.sliceFor(max(len(r.helpers), 1), cmp.Or(h.span, r.span)), room-1
 			}
 			if s != nil {
 				r.openSlice(now, r.holderFor(s, h), s)
@@ -242,12 +247,17 @@ func (r *Reader) holderFor(s *slice, h *holder) *holder {
 	return h
 }
 
-// slicers returns the holders that may be asked for a slice, or have one.
+// slicers returns the holders that may be asked for a slice. A busy keeper would admit the last few as short reads, and send them late.
 func (r *Reader) slicers(now mono.Time) []*holder {
-	idle := func(h *holder) bool {
-		return h.slices == 0 && (now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && topOf(h.heads) <= r.handed)
+	nearEnd := len(r.helpers) > 1 && r.cut+keepersLead > r.horizon()
+	unfit := func(h *holder) bool {
+		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || topOf(h.heads) <= r.handed)
 	}
-	return slices.DeleteFunc(slices.Concat(r.helpers, r.keepers), idle)
+	holders := slices.DeleteFunc(slices.Concat(r.helpers, r.keepers), unfit)
+	if r.repairs > 1 { // another holder gets the second try
+		slices.Reverse(holders)
+	}
+	return holders
 }
 
 // sliceFor returns the earliest slice that lacks a holder, or else a new one of up to span heights, or nil.
@@ -281,9 +291,15 @@ func (r *Reader) takeOver(now mono.Time, h *holder) *slice {
 	return nil
 }
 
-// isLate reports whether a slice has taken much longer than it should. It may simply be large, so each further holder gets twice the time.
+// isLate reports whether a slice has taken much longer than its span should. It may simply be large, so each further holder gets twice the time.
 func (r *Reader) isLate(now mono.Time, d *read) bool {
-	return d.once && d.slice.takeovers < maxTakeovers && now.Sub(d.openedAt) > r.sliceTime()*3/2<<d.slice.takeovers
+	s := d.slice
+	part := min(float64(s.through-d.top)/float64(cmp.Or(d.holder.span, 1)), 1)
+	if s.through == d.top || d.holder.span == 0 { // a repair, or a first slice
+		part = 1
+	}
+	due := mono.Seconds(r.sliceTime().Seconds() * (part + 0.5))
+	return d.once && s.takeovers < maxTakeovers && now.Sub(d.openedAt) > due<<s.takeovers
 }
 
 // mayBeginAtPosition reports whether the first slice can be asked for. Until some of it has come, it begins at the member's position.
