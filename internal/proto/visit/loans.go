@@ -87,7 +87,7 @@ func (d *Desk) lend(now mono.Time, request session.Request, r *wire.Reader) flee
 	}
 	if s.seeks && !busy {
 		s.served = append(s.served, by)
-		a.order = d.nextOrder(s.served, s.holds)
+		a.order = d.nextOrder(from, s.served, s.holds)
 		a.further = (a.order.by != 0 || len(s.holds) == 0) &&
 			slices.ContainsFunc(l.trays, func(p *tray) bool { return len(p.wants) > 0 && p.by != a.order.by && !slices.Contains(s.served, p.by) })
 	}
@@ -119,7 +119,7 @@ func (d *Desk) noteWish(now mono.Time, by borrower, s loanSlip) *tray {
 		p = d.loans.open(by)
 		fallthrough
 	case len(s.named) > 0:
-		p.wish, p.at, p.limit = s.wish, now, deskLoans
+		p.wish, p.at, p.limit, p.inVain = s.wish, now, deskLoans, wire.Key{}
 	case p != nil:
 		p.named = slices.DeleteFunc(p.named, func(id wire.ID) bool { return among(s.holds, id) })
 	default:
@@ -130,7 +130,7 @@ func (d *Desk) noteWish(now mono.Time, by borrower, s loanSlip) *tray {
 }
 
 // nextOrder returns one that the holder of some IDs can serve. The same comes first until a whole bundle has come for it, so that parts add up.
-func (d *Desk) nextOrder(served []borrower, holds []wire.ID) order {
+func (d *Desk) nextOrder(lender wire.Key, served []borrower, holds []wire.ID) order {
 	serves := func(p *tray) bool {
 		if len(holds) == 0 {
 			return len(p.wants) > 0 && len(p.loans) <= maxLoanIDs
@@ -138,7 +138,7 @@ func (d *Desk) nextOrder(served []borrower, holds []wire.ID) order {
 		return slices.ContainsFunc(p.wants, func(id wire.ID) bool { return among(holds, id) })
 	}
 	for _, p := range d.loans.trays {
-		if slices.Contains(served, p.by) || !serves(p) {
+		if slices.Contains(served, p.by) || p.inVain == lender || !serves(p) {
 			continue
 		}
 		if d.loans.pack(p, d.logs); serves(p) { // what others were lent may have met it
@@ -165,6 +165,7 @@ func (d *Desk) takeLoans(now mono.Time, from wire.Key, s loanSlip) bool {
 		}
 	}
 	var last *loan
+	before := tray{loans: slices.Clone(p.loans), taken: p.taken, wants: p.wants}
 	for _, raw := range s.raws {
 		if b, err := wire.Parse(d.channel, raw); err == nil {
 			last = l.add(now, b, p.by)
@@ -175,6 +176,9 @@ func (d *Desk) takeLoans(now mono.Time, from wire.Key, s loanSlip) bool {
 	l.trays = append(slices.DeleteFunc(l.trays, func(other *tray) bool { return other == p }), p)
 	l.pack(p, d.logs)
 	l.shrink(deskLoans)
+	if last != nil && slices.Equal(p.loans, before.loans) && slices.Equal(p.taken, before.taken) && slices.Equal(p.wants, before.wants) {
+		p.inVain = from
+	}
 	return len(p.wants) > 0 && slices.Contains(p.loans, last)
 }
 

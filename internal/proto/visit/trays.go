@@ -47,6 +47,8 @@ type tray struct {
 	wants []wire.ID
 	// sent is true if the borrower has been sent its last loan.
 	sent bool
+	// inVain is the last lender whose loan has changed nothing in the tray since the wish. It would lend the same again.
+	inVain wire.Key
 }
 
 // idle reports whether the wish is met, or has been withdrawn.
