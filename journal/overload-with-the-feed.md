@@ -1,6 +1,7 @@
 # What does overload do, now that there is a feed?
 
 [The feed](feed.md) made a member that is behind cheap. This file is about what else it took for overload not to feed itself, and where that still fails.
+It has two parts. The first tried to cure the collapse by holding phones back. [The second](#the-causes-of-the-collapse) found its causes, and has the present figures.
 
 All real runs had one kept channel, nine phones in ten asleep, 10 to 20% loss, signature checks shared by the phones, and disks in memory. Goodput is in thousands of deliveries a second.
 Unless a row says otherwise, it is one run on a machine that did other work, whose speed varied about twofold. A private build counted packets by kind, and why each phone linked.
@@ -95,8 +96,75 @@ A member that is only behind does keep its links.
 - **A follower is behind for a moment with each bundle.** Counting that kept every visitor of a lively channel out of the mesh for good.
 - **Admitting readers down to 64 KB/s each** gives nobody more than the channel grows by. At 512 KB/s the deliveries were 0 to 10% higher (simulated, one seed).
 
-## What is left
+## The causes of the collapse
 
-- Under overload a cell carried 400 to 800 new bytes of its 1,060 (real). We did not find out how much of the rest is parity, and how much is repeated in vain.
-- With scarce keepers, 600 simulated phones got about 158,000 deliveries in 10 s, against 170,000 with the old code. The likely cause is one helper at a time.
-- A reader parses up to four bundles to find its own messages, and restores them if they are abridged. That was 2% of the phones' CPU.
+After all of the above, goodput past capacity was still half of the best or less, and half of the bytes were wasted. We first guessed at spurious repeats in the transfer, and at parity. Both guesses were wrong.
+A private build counted bytes by their fate, with 480 phones and three keepers in one process on four cores, and 600 messages a second for 20 s. Of 36 MB/s that keepers sent for the first time,
+3 were repeated, which is less than the line loses, and **15 were thrown away** because their read had been cancelled. And all three keepers were packing.
+
+Each cause was a place where lateness was read as something else:
+
+| Lateness of | Was taken for | So the node |
+| --- | --- | --- |
+| A keeper's answer | Loss. Only a segment's latest sending gave a round trip, so a server slower than the timeout was never measured again. | Sent eight packets for each call, and replaced 20 sessions a second |
+| A phone's own reading | A keeper that sends a trickle | Cancelled a window of about 400 KB, and went to a helper |
+| The carrier's bundle | A carrier that had failed | Packed the same deposits again at the first seat |
+| A sibling's cells | A queue on the line | Shrank its window, and fell seconds behind the packer |
+| A sibling's poll | Its death | Packed beside it |
+| Everything, at a phone that got no packets | Dead keepers, since it measured its lag only on packets | Linked |
+
+Two more were in the keeper's own loop. It yielded after each packet or step, and among hundreds of busy goroutines a yield takes 100 ms. And on the lab's sockets it read one packet for each run of up to 128 cells that it sent.
+So its packets queued for up to 2 s in the shared process.
+
+Each row below is one real run with the changes above it, on a machine that did other work. So a step of under about 20% shows nothing by itself, and the counts say more.
+
+| Change | Goodput | Kept, p50, s | Thrown away, MB/s | Messages a second packed by later seats |
+| --- | --- | --- | --- | --- |
+| None | 31 | 7.1 | 6 to 15 | 130 to 280 |
+| Measure a round trip from earlier sendings | 42 | 5.6 | 8 to 25 | 80 to 360 |
+| A long yield earns several steps | 45 | 5.3 | 12 to 27 | 30 to 380 |
+| Deposits never go to the crew, and later seats forward. A strained reader keeps its read. | 59, 69 | 4.0, 3.0 | 3 to 9 | 200 to 540 |
+| A keeper's window has a floor, and a short silence of a late sibling does not count | 81 | 2.8 | 3 to 6 | 0 to 16 |
+| The same on a later base that reads slices, with the phone's lag of the moment in place of its strain | 65 | 3.4 | 9 to 14 | 80 to 370 |
+| A keeper reads the lab's packets in batches, and a phone's lateness is remembered for 10 s | 104 | 0.7 | 1 to 2 | 0 to 8 |
+| Timers show lag too, and credit is granted at most once a millisecond (30 s of load) | 119 | 0.6 | 1 to 2 | 0 to 24 |
+
+### One packer
+
+| Option | Result |
+| --- | --- |
+| Hand deposits to the crew, and pack them at the first seat if they are not back in 0.5 s | The earlier design. A late carrier is not a dead one, so a deposit could have two packers, and the standby that covered was a third. |
+| The carrier packs, if it is a keeper | Not built again. Keepers learn the roster over links, which fail first under load, so they would disagree on who packs. |
+| **The first live seat packs, and the election prefers it as the carrier** | Chosen. The keepers already poll each other. Until the election has caught up there are two chains, but no message is in both. |
+
+It has a price. A standby used to cover a dead carrier's deposits within about a round trip, and the next seat now takes 0.7 s or more. Deposits also no longer reach the packer by three ways.
+A visitor's long page goes to one keeper, and waited there for 2 to 4 s until later seats forwarded such pages at once. Sending them to the first seat from the phone also worked, but not for a phone that has yet to hear that the channel is busy.
+
+### Slow or dead
+
+Visitors of a crowd gave silent keepers 15 s, and strained ones gave them a minute, because overloaded keepers looked dead. With the round trip measured, and the keeper's queue short, they no longer do.
+In the story in which all keepers are paused for 15 s, the median wait was (simulated, one seed, bound 5 s):
+
+| Rule | Median wait, s |
+| --- | --- |
+| 15 s, and a minute under strain | 9.9 |
+| Silence of two keepers counts after 2 s, but an overdue deposit starts a strain meanwhile | 10.1 |
+| It counts at once, but 2 s before the first contact | 5.1 |
+| **The same, and strain is no reason to wait** | **2.9** |
+
+That was too bold for `crowd_stays_jammed`, in which 900 phones and their keepers share two cores, and packets wait for seconds. Up to 57 phones a second linked, and their mesh delivered 5,000 to 25,000 a second after the cores were back.
+The phones did not know that they were late, since nobody answered them. With late timers as a sign, and no links for silent keepers while the lag is over 0.5 s, under 5 a second linked during the load.
+This wait ends by itself: if the keepers are really dead, the phone has nothing to do, and its lag goes.
+
+The doubling of a strain was deleted too. After that case's backlog had gone, over nine members in ten still had no links, and the three jam stories pass without it.
+
+### Where the time goes now
+
+FIGURES
+
+### What is left
+
+- The rule that a phone stays on the feed unless a keeper sends it away was not built. Ephemeral messages travel only on links, so an awake phone must still link after 20 s. So strain remains, as the reason not to.
+- Phones that share a processor do not see a lag of under 150 ms. Some then link, and others read slices from helpers, which took a drain from 165,000 to 120,000 deliveries a second.
+- A follower that is admitted anew and refused loses what was on its way, and so does a read that is replaced for a gap. Together that is about 5% of the bytes.
+- The simulated jam of 30 members settles in 44 to 64 s, as before. There the network is full, and not the processor.
