@@ -158,10 +158,6 @@ This wait ends by itself: if the keepers are really dead, the phone has nothing 
 
 The doubling of a strain was deleted too. After that case's backlog had gone, over nine members in ten still had no links, and the three jam stories pass without it.
 
-### Where the time goes now
-
-FIGURES
-
 ### What is left
 
 - The rule that a phone stays on the feed unless a keeper sends it away was not built. Ephemeral messages travel only on links, so an awake phone must still link after 20 s. So strain remains, as the reason not to.
