@@ -20,9 +20,10 @@ import (
 	"kestrel.example/skein/internal/unmet"
 )
 
-// stalling is a disk on which appends to an outbox wait while stall is locked.
+// stalling is a disk on which appends wait while stall is locked, if their file's name contains part.
 type stalling struct {
 	*memdisk.Disk
+	part  string
 	stall sync.RWMutex
 }
 
@@ -33,7 +34,7 @@ type stallingFile struct {
 
 func (d *stalling) Create(name string) (disk.File, error) {
 	file, err := d.Disk.Create(name)
-	if err == nil && path.Base(name) == "outbox" {
+	if err == nil && strings.Contains(name, d.part) {
 		file = stallingFile{file, d}
 	}
 	return file, err
@@ -47,7 +48,7 @@ func (f stallingFile) Append(head, shared []byte) error {
 
 func TestWriteThatHangsFailsItsSendAndLeavesNoTrace(t *testing.T) {
 	t.Parallel()
-	d := &stalling{Disk: memdisk.New()}
+	d := &stalling{Disk: memdisk.New(), part: "outbox"}
 	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: d}))
 	c, other := Must(node.Create("hangs")), Must(node.Create("other"))
 	Must(c.Send(Context(t), "", []byte("before")))
@@ -72,6 +73,24 @@ func TestWriteThatHangsFailsItsSendAndLeavesNoTrace(t *testing.T) {
 	c, _ = openOn(t, d.Disk).Channel(c.ID())
 	if s := c.Status(); s.Outbox != 2 || s.Recovering != "" || c.State(after) != skein.Saved {
 		t.Fatalf("after a restart: %+v", s)
+	}
+}
+
+func TestJoinWaitsForADiskThatIsSlow(t *testing.T) {
+	t.Parallel()
+	inv := Must(openOn(t, memdisk.New()).Create("slow")).Invite()
+	d := &stalling{Disk: memdisk.New(), part: inv.Channel().String()}
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: d}))
+	d.stall.Lock()
+	time.AfterFunc(12*time.Second, d.stall.Unlock) // longer than the node's patience
+	c, err := node.Join(inv)
+	if err != nil {
+		t.Fatal(err)
+	}
+	Must(c.Send(Context(t), "", []byte("after")))
+	Check(node.Close())
+	if c, ok := openOn(t, d.Disk).Channel(inv.Channel()); !ok || c.Status().Outbox != 1 || c.Status().Recovering != "" {
+		t.Fatalf("after a restart it has the channel: %v, but not as it was", ok)
 	}
 }
 
