@@ -25,7 +25,7 @@ import (
 //
 // The early key is derived from the secret, and does not reveal it. The reply takes the place of the Noise message in a welcome.
 // Its random makes each session's keys new, so a replayed hello gives an attacker nothing that it can read or continue.
-// A caller shows each ticket once, since an observer could otherwise tell that two wakes are one phone's.
+// A caller shows each ticket in one dial, since an observer could otherwise tell that two wakes are one phone's.
 
 const (
 	// ticketAt and sealedCallsAt are offsets in a resuming hello.
@@ -112,7 +112,7 @@ func (g *greeting) resume(now mono.Time, tickets *TicketKeys, entropy io.Reader,
 // readReply returns the session's keys, or false if the reply is not the server's.
 func (d *dial) readReply(reply []byte) (_ sessionKeys, ok bool) {
 	if d.hello[0] == kindResume {
-		keys, confirmation := d.secret.resumedKeys(d.hello, reply[:ephemeralSize])
+		keys, confirmation := d.ticket.secret.resumedKeys(d.hello, reply[:ephemeralSize])
 		if hmac.Equal(confirmation, reply[ephemeralSize:]) {
 			return keys, true
 		}

@@ -164,6 +164,13 @@ func New(config Config) *Endpoint {
 	}
 }
 
+func (e *Endpoint) lag() time.Duration {
+	if e.config.Lag == nil {
+		return 0
+	}
+	return e.config.Lag()
+}
+
 func (e *Endpoint) newTimer(step func(mono.Time) mono.Time) timer {
 	e.serial++
 	return timer{step: step, due: mono.Never, serial: e.serial}
