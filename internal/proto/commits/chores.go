@@ -90,6 +90,13 @@ func (w *Writer) StoreSettingsLater() {
 	w.chores.settings = folder.SettingsSteps(w.pipeline.fs, *w.settings)
 }
 
+// AmendInTime is Amend for a hint. That goes with the next write of the settings, or is written after rollDelay.
+func (w *Writer) AmendInTime(now mono.Time, change func(*folder.Settings)) {
+	change(w.settings)
+	w.chores.rollAt = cmp.Or(w.chores.rollAt, now.Add(rollDelay))
+	w.reviewRoll(now)
+}
+
 // StoreRoll has a changed roll stored. If gather is true, one that only has further members waits for more.
 func (w *Writer) StoreRoll(now mono.Time, r folder.Roll, gather bool) {
 	if gather && r.Extends(w.settings.Roll) {

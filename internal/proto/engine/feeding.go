@@ -78,7 +78,7 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 		c.strain.Prolong(now)
 	}
 	if !c.settings.Fleet.Large && (c.members >= largeChannel || c.members > fewMembers && strained) {
-		c.amend(func(s *Settings) { s.Fleet.Large = true })
+		c.writer.AmendInTime(now, func(s *Settings) { s.Fleet.Large = true })
 	}
 	c.setPatient(now, c.staysWithFeed(now))
 	if strained && c.patient && c.meshed() && c.members > fewMembers && now >= c.unlinkAt && !c.needsMesh() {
