@@ -17,6 +17,8 @@ const (
 	fuzzProgressEvery = 1000
 	// keepersEvery is how rare keepers are in a range of seeds, if no flag asks for another kind of run.
 	keepersEvery = 4
+	// Every mirrorsEvery-th seed of a range has mirrors.
+	mirrorsEvery = 8
 	// maxFuzzSize keeps a seed to about 10^8 deliveries.
 	maxFuzzSize = 100
 )
@@ -34,11 +36,12 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
 	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
 	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
+	mirrors := flags.Bool("mirrors", false, "add a larger fleet with thin uplinks, whose mirrors die and lie (default: to every eighth seed of a range)")
 	tunnels := flags.Bool("tunnels", false, "block UDP at some phones, whose packets then go through a modelled tunnel")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, Tunnels: *tunnels, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, Tunnels: *tunnels, Mirrors: *mirrors, MockCiphers: *mockCiphers}
 	if *attached {
 		draw.Owned, draw.Keepers, draw.Attached = true, true, true
 	}
@@ -98,6 +101,9 @@ func replayFlags(draw sim.Drawing) string {
 	if draw.Tunnels {
 		flags += " --tunnels"
 	}
+	if draw.Mirrors {
+		flags += " --mirrors"
+	}
 	if draw.Keepers {
 		flags += " --keepers"
 	}
@@ -113,6 +119,7 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
 				seed, draw := first+n-1, draw
 				draw.Keepers = draw.Keepers || seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun && !draw.Brief
+				draw.Mirrors = draw.Mirrors || seed%mirrorsEvery == 1 && !draw.Owned && !draw.Overrun && !draw.Brief
 				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)

@@ -1,6 +1,8 @@
 package front
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -13,6 +15,15 @@ const budgetPeriod = 100 * time.Millisecond
 type budget struct {
 	at   mono.Time
 	sent []uint64
+	// total is the last argument of [Group.SetRate], or 0.
+	total atomic.Int64
+}
+
+// SetRate says how many bytes a second all the fronts together may send. Only streams wait for that budget.
+func (g *Group) SetRate(rate float64) {
+	for _, f := range g.fronts {
+		f.budget.total.Store(int64(rate))
+	}
 }
 
 func (f *front) reviewBudget(now mono.Time) {
@@ -32,7 +43,7 @@ func (f *front) reviewBudget(now mono.Time) {
 		}
 	}
 	b.at = now
-	f.endpoint.SetBudget(shareOf(f.group.config.Rate, own, rates))
+	f.endpoint.SetBudget(shareOf(cmp.Or(float64(b.total.Load()), f.group.config.Rate), own, rates))
 }
 
 // shareOf returns the budget of a front, given its own recent rate and those of all fronts. Each has an equal share. Those that use

@@ -16,7 +16,7 @@ import (
 	"kestrel.example/skein/webpush"
 )
 
-// Fleet is three keepers that run until the test ends.
+// Fleet is keepers that run until the test ends.
 type Fleet struct {
 	Keepers []*skein.Keeper
 	Dirs    []string
@@ -24,13 +24,16 @@ type Fleet struct {
 	Pass string
 }
 
-// StartFleet starts one, which pushes to the gateway at a URL unless that is empty.
-func StartFleet(t testing.TB, gateway string) (f Fleet) {
+// StartFleet starts three, which push to the gateway at a URL unless that is empty.
+func StartFleet(t testing.TB, gateway string) Fleet { return StartFleetOf(t, fleet.Seats, 0, gateway) }
+
+// StartFleetOf is StartFleet for any number of keepers, with an uplink of so many Mbit/s.
+func StartFleetOf(t testing.TB, keepers int, mbit uint, gateway string) (f Fleet) {
 	_, operator, err := ed25519.GenerateKey(nil)
 	Check(err)
 	var listed []fleet.Keeper
 	var conns []*udp.Socket // which a keeper splits into several fronts
-	for range fleet.Seats {
+	for range keepers {
 		dir, conn := t.TempDir(), Must(udp.Listen(net.UDPAddrFromAddrPort(netip.MustParseAddrPort(Loopback))))
 		listed = append(listed, fleet.Keeper{Key: wire.KeyOf(Must(skein.InitKeeper(dir))), Addr: netip.MustParseAddrPort(conn.LocalAddr().String())})
 		f.Dirs, conns = append(f.Dirs, dir), append(conns, conn)
@@ -38,7 +41,7 @@ func StartFleet(t testing.TB, gateway string) (f Fleet) {
 	list := fleet.Found(listed)
 	Check(list.Sign(operator))
 	f.Pass = fleet.Pass{List: list, Token: Must(fleet.Admission{Account: "app", Channels: 1}.Sign(operator))}.String()
-	options := skein.KeeperOptions{List: f.Pass}
+	options := skein.KeeperOptions{List: f.Pass, UplinkMbit: mbit}
 	if gateway != "" {
 		pushes := Must(webpush.NewGateway(gateway, ""))
 		t.Cleanup(pushes.Close)

@@ -52,6 +52,14 @@ func (s *Store) FirstAbove(height uint64) Cursor {
 	return end
 }
 
+// TrimmedUnder returns a height that is above every record that has been trimmed, or 0 if none has.
+func (s *Store) TrimmedUnder() uint64 {
+	if s.First().Index == 0 {
+		return 0
+	}
+	return s.segments[0].Start.Top + 1
+}
+
 // BytesFrom returns about how many bytes the log has from a cursor on.
 func (s *Store) BytesFrom(from Cursor) (bytes int64) {
 	for _, g := range s.segmentsFrom(from) {

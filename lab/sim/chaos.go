@@ -70,6 +70,7 @@ type Chaos struct {
 	// KeeperMbit, unless 0, is the uplink that keepers are told they have. With a thin one, members help each other.
 	KeeperMbit float64
 	Keeping
+	Mirroring
 	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans, and
 	// with Revokes about two of them revoke the invite.
 	Moderates     float64

@@ -10,6 +10,14 @@ func TestDrawnSeedsWithKeepers(t *testing.T) {
 	trySeeds(t, Drawing{Size: 1, Keepers: true, MockCiphers: true}, 1, *seeds/3)
 }
 
+func TestDrawnSeedsWithMirrors(t *testing.T) {
+	trySeeds(t, Drawing{Size: 1, Mirrors: true, MockCiphers: true}, 1, *seeds/10)
+}
+
+func TestDrawnOwnedSeedsWithMirrors(t *testing.T) {
+	trySeeds(t, Drawing{Size: 1, Owned: true, Mirrors: true, Attached: true, MockCiphers: true}, 101, *seeds/10)
+}
+
 func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 	s, err := scenario.Parse([]byte(`duration = "2m"
 		participants = 30

@@ -35,6 +35,8 @@ type Sender struct {
 	queued   bool
 	queuedAt mono.Time
 	closed   bool
+	// favoured is true if it goes before the senders with a backlog, even while it has one itself.
+	favoured bool
 
 	streams map[uint64]*Stream
 	// The streams in woken and ready may have new bytes. Those in woken were standing, and go first.
@@ -77,6 +79,9 @@ func (s *Server) NewSender(output Output) *Sender {
 func (s *Sender) Before(other *Sender) bool {
 	return s.due < other.due || s.due == other.due && s.serial < other.serial
 }
+
+// Favour has the stream's session go before those with a backlog from now on.
+func (s *Stream) Favour() { s.sender.favoured = true }
 
 // Spent reports whether the session must end, because its cell numbers are running out.
 func (s *Sender) Spent() bool { return s.sent >= lastCell }

@@ -155,7 +155,7 @@ func (s *Server) next(now mono.Time) *Sender {
 
 func (s *Server) enqueue(now mono.Time, sender *Sender) {
 	sender.queued, sender.queuedAt = true, now
-	if sender.backlog {
+	if sender.backlog && !sender.favoured {
 		s.backlogged = append(s.backlogged, sender)
 	} else {
 		s.fresh = append(s.fresh, sender)

@@ -83,7 +83,7 @@ func (n *Node) AuditBoard(visitor wire.Key) (err error) {
 }
 
 // SessionsRate returns how many bytes a second a keeper's sessions may send.
-func (n *Node) SessionsRate() float64 { return n.allowance.Rate() }
+func (n *Node) SessionsRate() float64 { return n.allowance.Rate(n.now) }
 
 // WatchTouches has a function told of the same channels as [Config.OnTouched]. It must not call the node.
 func (n *Node) WatchTouches(watcher func(wire.ChannelID)) {

@@ -43,7 +43,11 @@ func (c *Channel) ExpectsFleet(now mono.Time) time.Duration {
 	return 0
 }
 
-func (c *Channel) loadFleet() { c.guest.LoadList() }
+func (c *Channel) loadFleet() {
+	if c.guest.LoadList(); c.visitor != nil {
+		c.resumeFollowing(c.now())
+	}
+}
 
 func (s *services) DropFleet() {
 	s.visitor.Sleep(s.Now())

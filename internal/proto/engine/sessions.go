@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -27,6 +28,11 @@ type calling struct {
 	board      visit.Board
 	lists      guest.Lists
 	farewells  guest.Farewells
+	// served meters the streams of the endpoint, which had sent servedBytes when it was last looked at.
+	served      flow.Meter
+	servedBytes uint64
+	// followFrom is that of SetFollowFrom.
+	followFrom int
 	// callsBack holds what the endpoint's last Flush has asked of the engine.
 	callsBack []func(mono.Time)
 }

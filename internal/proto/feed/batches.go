@@ -113,6 +113,9 @@ func (r *Reader) takeNext() {
 		} else {
 			r.taken = max(r.taken, b.reached)
 		}
+		if r.latest() != before {
+			r.noteGrowth(now, b.read)
+		}
 		r.takeNext()
 		r.wake(now)
 	})

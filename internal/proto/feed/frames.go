@@ -24,6 +24,8 @@ const (
 	frameEnd
 	// frameTop begins a slice. It holds the greatest height in the server's log.
 	frameTop
+	// frameNote holds a [Note]: its kind, and then its body. Only a reader that has asked for notes gets any.
+	frameNote frameKind = 7
 
 	kindBits = 3
 )

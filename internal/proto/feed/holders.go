@@ -15,6 +15,8 @@ import (
 type holder struct {
 	fleet.Keeper
 	helper bool
+	// mirror is true for one that a guide has named. Its heads are those of the seat that it stands in for.
+	mirror bool
 	// heads holds those that a keeper has last named. They are asked for from askAt on, if a standing read has not brought them by then.
 	heads []wire.ID
 	askAt mono.Time
@@ -54,7 +56,7 @@ func (r *Reader) WasNamed(keeper fleet.Keeper, heads []wire.ID) bool {
 
 // Retry has the keepers asked again for all that is lacking. It is for a member that may now take what it has refused.
 func (r *Reader) Retry() {
-	for _, h := range r.keepers {
+	for _, h := range slices.Concat(r.keepers, r.mirrors) {
 		h.asked, h.after = nil, wire.ID{}
 		r.storePosition(h, wire.ID{})
 	}
@@ -89,7 +91,7 @@ type Positions interface {
 }
 
 func (r *Reader) storePosition(h *holder, after wire.ID) {
-	if r.config.Positions != nil {
+	if r.config.Positions != nil && !h.mirror {
 		r.config.Positions.Store(h.Keeper, after)
 	}
 }
@@ -143,6 +145,9 @@ type Refusal struct {
 	Passing bool
 	// SeenAs is the reader's address as a busy holder sees it.
 	SeenAs netip.AddrPort
+	// Guide is that of a busy holder, if it has one. Gone is true if the holder does not have the channel.
+	Guide []byte
+	Gone  bool
 }
 
 const (
@@ -176,6 +181,8 @@ func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
 		h.busy, h.restUntil = true, now.Add(shortRest)
 	case why.Busy:
 		h.busy, h.restUntil = true, now.Add(longRest)
+	case h.mirror:
+		r.mirrorRefused(now, h, why)
 	case why.Passing && h.refusals < maxRefusals:
 		h.restUntil, h.refusals = now.Add(firstPause<<h.refusals), h.refusals+1
 	default:

@@ -40,6 +40,9 @@ type read struct {
 	// The member has taken all that the server sends under the height reached. Ended is true once it has taken a frameEnd.
 	reached uint64
 	ended   bool
+	// flows is true once bytes have come, and full once the holder has turned the reader away. It last got to the end at atEndAt.
+	flows, full bool
+	atEndAt     mono.Time
 }
 
 func (d *read) isOpen() bool { return d == d.reader.read || d.slice != nil && d == d.slice.read }
@@ -51,6 +54,7 @@ func (d *read) leads() bool { return d.slice == nil || d.slice == d.reader.slice
 func (d *read) Write(now mono.Time, p []byte) {
 	r := d.reader
 	d.heardAt, d.holder.heardAt, d.atEnd, r.failed = now, now, false, false
+	d.flows = true
 	r.config.Intake.total += len(p)
 	r.config.Intake.arrived.Add(now, rateMemory, float64(len(p)))
 	err := d.decoder.write(p, func(kind frameKind, content []byte) error { return d.takeFrame(now, kind, content) })
@@ -103,7 +107,9 @@ func (d *read) takeFrame(now mono.Time, kind frameKind, content []byte) error {
 	case frameTop:
 		d.holder.top = fields.Height()
 	case frameEnd:
-		d.reader.lastBatch(d).ends = true
+		d.reader.lastBatch(d).ends, d.atEndAt = true, now
+	case frameNote:
+		d.takeNote(now, content)
 	}
 	return fields.Err()
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,12 +73,16 @@ type Config struct {
 	Denied func(id wire.ID) bool
 	// Wake has the owner call Tick.
 	Wake func(now mono.Time)
+	// Note, unless nil, takes the notes of the streams.
+	Note func(now mono.Time, note Note)
 }
 
 // Reader gets one channel what its keepers have and it lacks. It has one read open, or reads slices from several holders.
 type Reader struct {
 	// Urgent is true while the app waits for the reader.
 	Urgent bool
+	// Frugal is that of its requests.
+	Frugal bool
 	// Interval, unless 0, has a follower read all that is new at that interval. That takes full packets, no parity and few
 	// commits, and so far less CPU than a standing read does.
 	Interval time.Duration
@@ -93,6 +98,7 @@ type Reader struct {
 	// last is the holder of the last read. Another may have logged in another order, so a change risks a gap.
 	last *holder
 	slicing
+	mirroring
 	// followed, unless nil, is the keeper whose stream is to stay open. It is not opened before followAt.
 	followed *holder
 	followAt mono.Time
@@ -162,6 +168,7 @@ func (r *Reader) Stop() {
 	r.Pause()
 	r.keepers, r.helpers, r.followed, r.followAt, r.failed = nil, nil, nil, 0, false
 	r.wanted, r.pause, r.replaceAt, r.ancestors, r.keepersTop = nil, 0, 0, 0, 0
+	r.mirroring = mirroring{}
 }
 
 // Close is Stop for a member that takes nothing more.
@@ -234,6 +241,7 @@ func (r *Reader) Tick(now mono.Time) {
 	if r.Slicing() {
 		r.tickSlices(now)
 	}
+	r.watchMirror(now)
 	if d := r.read; d != nil && r.failing(d.holder) {
 		r.failed = !d.holder.helper
 		r.closeRead()
@@ -250,6 +258,9 @@ func (r *Reader) Tick(now mono.Time) {
 		r.open(now, d.holder)
 	case !r.Verifying() && (d == nil || d.atEnd && !d.once):
 		r.openNext(now)
+	}
+	if d := r.read; d != nil && d.holder.mirror {
+		r.due = min(r.due, r.failsAt(d))
 	}
 	if r.noteBehind(now, r.Behind()); r.Behind() {
 		r.due = min(r.due, now.Add(checkEvery))
@@ -288,7 +299,11 @@ func (r *Reader) gaps() []wire.ID {
 func (r *Reader) openNext(now mono.Time) {
 	r.forgetTriesAfterProgress(now)
 	next, waits, busy := r.choose(now, r.gaps())
-	if h := r.followed; h != nil && h.busy && now < h.restUntil && r.read == nil { // it has found the member far behind
+	if next != nil || busy {
+		next = cmp.Or(r.mirrorFor(now, next, r.gaps()), next)
+	}
+	followed := r.toFollow(now)
+	if h := followed; h != nil && h.busy && now < h.restUntil && r.read == nil { // it has found the member far behind
 		waits, busy, r.due = true, true, min(r.due, h.restUntil)
 	}
 	if next == nil && busy && len(r.helpers) > 0 {
@@ -298,7 +313,7 @@ func (r *Reader) openNext(now mono.Time) {
 	r.waits, r.starved = next == nil && waits, next == nil && busy
 	if d := r.read; next == nil && d != nil && d.holder.helper && now.Sub(d.openedAt) < helperFollow {
 		r.due = min(r.due, d.openedAt.Add(helperFollow))
-	} else if h := r.followed; next == nil && !waits && h != nil && (d == nil || d.holder != h) {
+	} else if h := followed; next == nil && !waits && h != nil && (d == nil || d.holder != h) {
 		if readyAt := max(r.followAt, h.restUntil); now < readyAt {
 			r.due, r.waits = min(r.due, readyAt), r.Interval > 0 && !h.dismissed
 		} else if !r.failing(h) {
@@ -345,7 +360,7 @@ func (r *Reader) open(now mono.Time, h *holder) {
 	q.Once = r.Interval > 0
 	d.atEnd = len(wanted) == 0 && !q.Once // it only follows, and nothing is known to be on its way
 	r.noteRequest(now, h, wanted)
-	r.read, r.last = d, h
+	r.read, r.last, r.silence = d, h, 0
 	r.call(now, d, &q)
 }
 
@@ -354,7 +369,7 @@ func (r *Reader) newRead(now mono.Time, h *holder) *read {
 }
 
 func (r *Reader) call(now mono.Time, d *read, q *Request) {
-	d.once = q.Once
+	d.once, q.Guided, q.Frugal = q.Once, r.config.Note != nil, r.Frugal
 	d.call = r.config.Call(now, d.holder.Keeper, q.Append(nil), d, func(now mono.Time, why Refusal) { r.refused(now, d, why) })
 }
 

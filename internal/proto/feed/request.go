@@ -13,7 +13,7 @@ const (
 	maxWanted, maxLandmarks = 256, 256
 )
 
-const flagOnce = 1
+const flagOnce, flagGuided, flagFrugal = 1, 8, 16
 
 // Request is a reader's position, and what else it wants. A server ignores fields that follow those that it knows.
 type Request struct {
@@ -37,6 +37,8 @@ type Request struct {
 	Ancestors int
 	// Once is true if the stream is to end with the log, and not to stand.
 	Once bool
+	// Guided is true if the reader takes notes. Frugal is true if it is metered or has a weak uplink, and so is the last to be sent to the mesh.
+	Guided, Frugal bool
 	// Through, unless 0, ends the stream before the log's first record above that height.
 	Through uint64
 	// Partial describes the start of a long bundle that the reader has.
@@ -74,10 +76,7 @@ func (q *Request) Append(b []byte) []byte {
 		b = binary.BigEndian.AppendUint32(b, hash)
 	}
 	b = wire.AppendIDs(wire.AppendIDs(b, q.Wanted), q.Landmarks)
-	var flags uint64
-	if q.Once {
-		flags = flagOnce
-	}
+	flags := flagIf(q.Once, flagOnce) | flagIf(q.Guided, flagGuided) | flagIf(q.Frugal, flagFrugal)
 	b = appendOptional(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Ancestors)), flags), q.Partial.ID)
 	if q.Partial.ID != (wire.ID{}) {
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, uint64(q.Partial.Length)), q.Partial.Sum)
@@ -92,12 +91,21 @@ func ReadRequest(r *wire.Reader) Request {
 		q.Skip = append(q.Skip, r.Uint32())
 	}
 	q.Wanted, q.Landmarks = r.IDs(nil, maxWanted), r.IDs(nil, maxLandmarks)
-	q.Ancestors, q.Once, q.Partial.ID = r.Count(maxAncestors), r.Uvarint()&flagOnce != 0, readOptional(r)
+	q.Ancestors = r.Count(maxAncestors)
+	flags := r.Uvarint()
+	q.Once, q.Guided, q.Frugal, q.Partial.ID = flags&flagOnce != 0, flags&flagGuided != 0, flags&flagFrugal != 0, readOptional(r)
 	if q.Partial.ID != (wire.ID{}) {
 		q.Partial.Length, q.Partial.Sum = r.Count(wire.MaxBundle), r.Uint32()
 	}
 	q.Through = r.Height()
 	return q
+}
+
+func flagIf(set bool, flag uint64) uint64 {
+	if set {
+		return flag
+	}
+	return 0
 }
 
 func appendOptional(b []byte, id wire.ID) []byte {

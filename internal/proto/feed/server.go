@@ -47,6 +47,8 @@ type Server struct {
 	erasures uint64
 	// No walk goes on before stepAt.
 	due, stepAt mono.Time
+	metering
+	noting
 }
 
 // stream is the server's side of one read. Only its source belongs to the session.
@@ -61,6 +63,10 @@ type stream struct {
 	chunkSize int
 	// follows is true once it has been at the end of the log, until it has fallen far behind again.
 	follows bool
+	// stands is true if it stays open there. Notes holds those that wait for the next chunk.
+	stands bool
+	notes  []Note
+	admission
 }
 
 // NewServer returns a server with no streams. If stands is true, its streams go on with each new record of the log.
@@ -82,7 +88,12 @@ func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
 	}
 	request.Body = nil
 	st := &stream{server: s, request: request, plan: newPlan(s.log, q, start), chunkSize: firstChunk}
-	st.source = &source{owner: st, request: request, stands: s.stands && !q.Once && q.Through == 0}
+	st.stands = s.stands && !q.Once && q.Through == 0
+	st.source = &source{owner: st, request: request, stands: st.stands}
+	st.admission = admission{counted: s.egress != nil && s.host.Busy(request) != nil, guided: q.Guided, frugal: q.Frugal}
+	if st.source.favoured = s.egress != nil && !st.counted && q.Guided; q.Guided {
+		st.notes = s.greeting()
+	}
 	s.streams = append(s.streams, st)
 	if busy != nil { // nothing is read until the endpoint has admitted it
 		st.source.open(now, busy)
@@ -123,6 +134,8 @@ func (s *Server) Deadline() mono.Time { return s.due }
 func (s *Server) Tick(now mono.Time) {
 	s.due = mono.Never
 	s.DropErased()
+	s.meterLog(now)
+	s.tickNotes(now)
 	steps := now >= s.stepAt
 	for _, st := range slices.Clone(s.streams) {
 		switch {
@@ -166,7 +179,12 @@ func (st *stream) supply(now mono.Time) {
 	if !st.hungry {
 		return
 	}
-	c := st.plan.fill(st.chunkSize)
+	var c chunk
+	if !st.turnedAway {
+		c = st.plan.fill(st.chunkSize)
+		st.charge(now, c.size)
+	}
+	st.addNotes(now, &c)
 	if c.size == 0 && !st.plan.cut {
 		if !st.plan.atEnd {
 			s.due = min(s.due, now.Add(stepEvery))
@@ -200,6 +218,7 @@ func (st *stream) end() {
 	}
 	s := st.server
 	st.plan = nil
+	st.unfollow()
 	if s.closed++; s.closed > len(s.streams)/2 {
 		s.streams, s.closed = slices.DeleteFunc(s.streams, func(other *stream) bool { return other.plan == nil }), 0
 	}

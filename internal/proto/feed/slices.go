@@ -253,7 +253,7 @@ func (r *Reader) slicers(now mono.Time) []*holder {
 	unfit := func(h *holder) bool {
 		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || topOf(h.heads) <= r.handed)
 	}
-	holders := slices.DeleteFunc(slices.Concat(r.helpers, r.keepers), unfit)
+	holders := slices.DeleteFunc(slices.Concat(r.helpers, r.mirrors, r.keepers), unfit)
 	if r.repairs > 1 { // another holder gets the second try
 		slices.Reverse(holders)
 	}

@@ -17,6 +17,8 @@ type source struct {
 	owner   *stream
 	request session.Request
 	stands  bool
+	// favoured is true for a mirror, since each byte that it gets spares the server many.
+	favoured bool
 
 	stream *transfer.Stream
 	pieces []piece
@@ -38,7 +40,9 @@ func (s *source) open(now mono.Time, busy []byte) {
 			s.Close()
 			return
 		}
-		s.stream = local.Stream(s)
+		if s.stream = local.Stream(s); s.stream != nil && s.favoured {
+			s.stream.Favour()
+		}
 		s.askForMore()
 	})
 }

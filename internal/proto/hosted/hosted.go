@@ -70,6 +70,7 @@ type Member interface {
 	// Packing reports whether a deposited message waits for its bundle.
 	Packing(id wire.ID) bool
 	Summoner
+	Counter
 }
 
 // Config is what a Channel works with.
@@ -104,6 +105,7 @@ type Channel struct {
 	// recoverers holds the neighbours that last said that they are recovering.
 	recoverers []*mesh.Peer
 	summoning
+	attendance attendance
 
 	pusher *push.Pusher // nil with no gateway and no subscriptions
 	// filed is the size of the files of the subscriptions.
@@ -123,6 +125,7 @@ func Open(config Config, member Member, sender *push.Sender) *Channel {
 func (c *Channel) Desk() *visit.Desk {
 	if c.desk == nil {
 		c.desk = visit.NewDesk(c.config.Keeper, shelf{c.member, c}, c.config.Secret)
+		c.desk.SetAudience(shelf{c.member, c})
 		c.poster = visit.NewPoster(c.config.Board, c.desk, shelf{c.member, c}, c.config.Secret)
 	}
 	return c.desk

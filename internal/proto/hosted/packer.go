@@ -53,6 +53,8 @@ type Publisher interface {
 
 // Packer holds the deposits that a keeper is to pack, since the channel has no crew or that is slow. Its zero value holds none.
 type Packer struct {
+	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back.
+	Followed bool
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit
 	ids      map[wire.ID]bool
@@ -158,7 +160,7 @@ func (p *Packer) Waits() bool { return len(p.unpacked) > 0 }
 // Tick publishes as many as one bundle holds, once the oldest is due. It returns those that are to be forwarded to the packer.
 func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*wire.Bundle) {
 	wait := min(max(leastPackWait, turn.Trip/2), longestPackWait)
-	if turn.Carries {
+	if turn.Carries && !p.Followed {
 		wait = longestPackWait
 	}
 	if p.packAt = now.Add(wait / 4); turn.Syncing {

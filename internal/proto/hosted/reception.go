@@ -15,6 +15,8 @@ type Office interface {
 	AdmitTicket(ticket fleet.Ticket) fleet.Refusal
 	// Request takes those whose first byte is at least visit.FirstOtherKind. None is early.
 	Request(r session.Request)
+	// ServeMirrored takes a read of a channel that the keeper mirrors, and reports false for any other request.
+	ServeMirrored(r session.Request) bool
 }
 
 // Reception hands each call to a desk or the office. It implements visit.Keeper.
@@ -31,6 +33,9 @@ type Reception struct {
 
 // Handle takes a request that the board has not answered.
 func (r *Reception) Handle(now mono.Time, request session.Request) {
+	if r.ServeMirrored(request) {
+		return
+	}
 	if len(request.Body) == 0 || request.Body[0] < visit.FirstOtherKind {
 		visit.Serve(now, r, request)
 	} else if !request.Early {

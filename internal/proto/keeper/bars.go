@@ -35,6 +35,7 @@ func (k *Keeper) Stored(id wire.ChannelID) {
 // Thawed implements engine.Keeper.
 func (k *Keeper) Thawed(now mono.Time, unseen time.Duration) {
 	k.seats.Slept(now, unseen)
+	k.mirrors.Thawed(now)
 	k.reviewChanged(now)
 }
 
@@ -67,6 +68,7 @@ func (k *Keeper) review(now mono.Time, c *kept) {
 		c.damaged = damaged
 		k.seats.Changed(now, id)
 	}
+	k.mirrors.Review(now, id)
 	if c.unsaved {
 		k.savePasses(c)
 	}

@@ -170,6 +170,7 @@ func (h *host) Usage() seat.Usage {
 		}
 	}
 	usage.Full = k.countFull()
+	k.mirrors.Count(&usage)
 	if _, _, fault := k.node.Disk(); fault != nil {
 		usage.DiskError = fault.Error()
 	}

@@ -45,6 +45,9 @@ func (k *Keeper) isTroubled(now mono.Time, c *kept) bool {
 
 func (k *Keeper) reviewChanged(now mono.Time) {
 	k.reviewAt = now.Add(reviewEvery)
+	if rate := k.node.ReviewBudget(); k.config.Budgeted != nil {
+		k.config.Budgeted(rate)
+	}
 	k.planDoubtedShards(now)
 	due := k.toReview
 	k.toReview = nil

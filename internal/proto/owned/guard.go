@@ -90,6 +90,7 @@ type Guard struct {
 	// withholding is that of the last Withhold.
 	withholding bool
 	writes
+	redactedPosts redactedPosts
 }
 
 // Open reads the stored records into a new state, and makes the guard the graph's gate.

@@ -188,6 +188,7 @@ func (g *Guard) erase() {
 	for _, id := range unerased[g.erasing:] {
 		if pick := g.book.Erases(id); pick != nil {
 			g.config.Store.Redact(g.book.Posts(id), pick)
+			g.noteRedacted(g.book.Posts(id))
 			g.dropParts()
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	KindRoom
 	// KindHandOn is package keeper's too: a keeper that is off the list hands on a part of an owned channel.
 	KindHandOn
+	// KindMirror is package mirror's: an invitation to mirror a channel, or a mirror's report.
+	KindMirror
 )
 
 // poll asks a keeper what is new. Like a report, it may be followed by later fields.

@@ -61,6 +61,11 @@ type Usage struct {
 	PushError string `json:"push_error,omitempty"`
 	// Stored counts the messages that have entered its logs since the start.
 	Stored uint64 `json:"stored"`
+	// Mirroring counts the other keepers' channels that it mirrors, and MirrorBytes the memory that their messages take.
+	Mirroring   int   `json:"mirroring,omitempty"`
+	MirrorBytes int64 `json:"mirror_bytes,omitempty"`
+	// Mirrored counts its own channels that have mirrors.
+	Mirrored int `json:"mirrored,omitempty"`
 	session.Load
 }
 

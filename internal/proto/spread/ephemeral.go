@@ -29,25 +29,25 @@ type ephemerals struct {
 	quotas mesh.Table[flow.Bucket]
 }
 
-// SendEphemeral signs and floods payload. It reports false if the channel's ephemeral traffic is at its limit.
-func (s *Spreader) SendEphemeral(now mono.Time, payload []byte) bool {
+// SendEphemeral signs and floods payload, and returns the message. It returns nil if the channel's ephemeral traffic is at its limit.
+func (s *Spreader) SendEphemeral(now mono.Time, payload []byte) *frame.Ephemeral {
 	if !s.ephemerals.quota.Take(now, ephemeralLimit, ephemeralCost+len(payload)) {
-		return false
+		return nil
 	}
 	m := frame.Ephemeral{Author: wire.KeyOf(s.node.Key), Nonce: s.node.Rand.Uint64(), Payload: payload}
 	m.Signature = wire.Sign(s.node.Key, m.AppendSigned(s.node.buffer(), s.channel))
 	s.floodEphemeral(now, &m, nil, 2*ephemeralFanOut)
-	return true
+	return &m
 }
 
-// Ephemeral passes on a neighbour's message, and reports whether it is new and rightly signed.
+// Ephemeral passes on a message, and reports whether it is new and rightly signed. From is nil unless it has come on a link.
 func (s *Spreader) Ephemeral(now mono.Time, from *mesh.Peer, m *frame.Ephemeral) bool {
 	e := &s.ephemerals
 	if slices.Contains(e.seen, label(m)) {
 		return false
 	}
 	cost := ephemeralCost + len(m.Payload)
-	if !e.quotas.At(from).Take(now, ephemeralLimit, 2*cost) || !e.quota.Take(now, ephemeralLimit, cost) {
+	if from != nil && !e.quotas.At(from).Take(now, ephemeralLimit, 2*cost) || !e.quota.Take(now, ephemeralLimit, cost) {
 		s.Counters.OverQuota++
 		return false
 	}

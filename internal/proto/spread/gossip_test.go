@@ -172,7 +172,7 @@ func TestEphemeralMessageIsFloodedOnceAndWithinItsLimit(t *testing.T) {
 	}
 	r.expect("copies passed on", len(r.out.Frames), 4, 4)
 	sent := 0
-	for author.SendEphemeral(author.now, make([]byte, 944)) {
+	for author.SendEphemeral(author.now, make([]byte, 944)) != nil {
 		sent++
 	}
 	r.expect("long ones sent at once", sent, 19, 20)

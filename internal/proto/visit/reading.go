@@ -28,7 +28,7 @@ func (v *Visitor) newReader() *feed.Reader {
 		v.Touch()
 	}
 	denied := func(id wire.ID) bool { return among(v.denied, id) }
-	return feed.NewReader(feed.Config{Self: v.Self, Member: v.member, Sessions: v.Sessions, Intake: v.Intake, Positions: positions{v}, Call: v.callToRead, Denied: denied, Wake: wake})
+	return feed.NewReader(feed.Config{Self: v.Self, Member: v.member, Sessions: v.Sessions, Intake: v.Intake, Positions: positions{v}, Call: v.callToRead, Denied: denied, Wake: wake, Note: v.takeNote})
 }
 
 // positions stores a reader's positions in the channel's settings, by seat.
@@ -52,6 +52,7 @@ func (v *Visitor) callToRead(now mono.Time, to fleet.Keeper, request []byte, sin
 		if why.Busy && slices.Contains(v.keepers[:], to) {
 			v.foundBusy(why.SeenAs)
 		}
+		v.noteRefusal(now, to, why)
 		refused(now, why)
 	})
 	v.Sessions.Call(now, call)
@@ -66,7 +67,11 @@ func ReadCall(link wire.Secret, self wire.Key, to fleet.Keeper, request []byte, 
 		r := wire.NewReader(answer)
 		refusal := readStanding(&r).refusal
 		busy := refusal == 0 && r.Byte() == pageBusy
-		refused(now, feed.Refusal{Busy: busy, SeenAs: r.Addr(), Restart: len(answer) == 0, Passing: refusal == fleet.Opening})
+		why := feed.Refusal{Busy: busy, SeenAs: r.Addr(), Restart: len(answer) == 0, Passing: refusal == fleet.Opening, Gone: refusal == fleet.NotSeated}
+		if busy {
+			why.Guide = r.Bytes(r.Len())
+		}
+		refused(now, why)
 	}
 	return call
 }
@@ -132,7 +137,7 @@ func (h feedHost) Busy(request session.Request) []byte {
 	if h.d.keeper.List().Index(request.From()) >= 0 {
 		return nil
 	}
-	return appendBusy(standing{}.append(nil), request.Addr())
+	return BusyAnswer(request, h.d.guide())
 }
 
 func (h feedHost) Swamped(now mono.Time) bool { return h.d.keeper.Allowance().Swamped(now) }

@@ -7,16 +7,20 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed"
 )
 
 // The sleepers of a large, busy channel are owed more than its keepers can send. So a keeper that has spent its
 // allowance says that it is busy, and introduces the visitor to awake members that have offered to help.
 
 const (
+	// A keeper sends up to budgetShare of its uplink. Its sessions get at least leastSessionsShare of that, whatever its links have taken over about linksMemory.
+	budgetShare, leastSessionsShare, linksMemory = 0.85, 0.375, 500 * time.Millisecond
 	// A keeper is late while its packets wait for over longWait.
 	longWait = 40 * time.Millisecond
 	// From swampedWait it begins no long read for swampedFor, so that looks and deposits get through.
@@ -37,6 +41,9 @@ type Allowance struct {
 	Mbit float64
 	// Unsent is the bytes that wait in its sessions. Over a second's worth show that it cannot send so much.
 	Unsent int
+	// Egress counts what its readers take of its budget.
+	Egress feed.Egress
+	links  flow.Meter
 	// lateAt is when a packet last waited long for its socket or its processor.
 	lateAt, swampedUntil mono.Time
 	// pools holds the loans of the desks that have any.
@@ -56,12 +63,21 @@ func (a *Allowance) Waited(now mono.Time, waited time.Duration) {
 
 // Swamped reports whether the keeper must put off backlogs for now.
 func (a *Allowance) Swamped(now mono.Time) bool {
-	return now < a.swampedUntil || float64(a.Unsent) > a.Rate()
+	return now < a.swampedUntil || float64(a.Unsent) > leastSessionsShare*a.Budget()
 }
 
-// Rate returns how many bytes a second the keeper's sessions may send: about a third of its uplink. The rest is left to
-// the mesh and to loss.
-func (a *Allowance) Rate() float64 { return cmp.Or(a.Mbit, 1000) * 40e3 }
+// Budget returns how many bytes a second the keeper may send in all. The rest of its uplink is slack, so that no queue builds up there.
+func (a *Allowance) Budget() float64 { return budgetShare * cmp.Or(a.Mbit, 1000) * 1e6 / 8 }
+
+// SentOnLinks counts a packet that belongs to no session.
+func (a *Allowance) SentOnLinks(now mono.Time, bytes int) {
+	a.links.Add(now, linksMemory, float64(bytes))
+}
+
+// Rate returns how many bytes a second the keeper's sessions may send: what its links leave of the budget.
+func (a *Allowance) Rate(now mono.Time) float64 {
+	return max(a.Budget()-a.links.Rate(now, linksMemory), leastSessionsShare*a.Budget())
+}
 
 // Seeds returns to how many relays of each colour the keeper can afford to send a stream: about a third of its uplink, and
 // few if it has lately been unable to keep up.

@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel.example/skein/internal/base/census"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/proto/mirror"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// In a large channel an awake member follows a keeper's feed in place of linking, for as long as the fleet can afford that.
+// One that the keepers turn away joins the mesh. A member of the mesh asks now and then whether there is room, ever more rarely.
+
+const (
+	// A member first asks at a random time within firstAsk, or longer if over asksPerSecond would ask otherwise.
+	firstAsk, asksPerSecond = 3 * time.Second, 500
+	// The pause after that is secondAsk, and doubles up to rarestAsk. It begins anew only once the member has followed for rarestAsk.
+	secondAsk, rarestAsk = 10 * time.Second, 5 * time.Minute
+	// The mesh keeps a core of one corePart-th of the size from which members follow, which is 16.
+	corePart = 6
+	// An uplink that has proved to carry under weakUplink bytes a second is too weak to relay a busy channel.
+	weakUplink = 250e3
+)
+
+// following is the state of that.
+type following struct {
+	// askAt, unless 0, is when a member of the mesh next asks for room. AskPause was the last pause, or 0.
+	askAt    mono.Time
+	askPause time.Duration
+	// returnedAt is when it last left the mesh to follow.
+	returnedAt mono.Time
+}
+
+// follows reports whether the member is on a visit that need not end.
+func (c *Channel) follows() bool { return c.onVisit && c.visitor.Follows() }
+
+// resumeFollowing begins a visit in a channel that starts awake, if the stored guide says that members follow.
+func (c *Channel) resumeFollowing(now mono.Time) {
+	if guide := visit.ParseGuide(c.settings.Fleet.Guide); guide != nil && guide.Crowd && c.Awake() && !c.settings.Joining && !c.needsMesh() {
+		c.onVisit, c.wokeAt = true, now
+		c.visitor.LostTouch(now)
+	}
+}
+
+func (c *Channel) followingDeadline() mono.Time {
+	if c.askAt == 0 {
+		return mono.Never
+	}
+	return c.askAt
+}
+
+func (c *Channel) tickFollowing(now mono.Time) {
+	switch {
+	case !c.meshed() || !(*visited)(c).Large() || c.settings.Joining || c.needsMesh():
+		c.askAt = 0
+	case c.askAt == 0:
+		if c.returnedAt != 0 && now.Sub(c.returnedAt) > rarestAsk {
+			c.askPause, c.returnedAt = 0, 0
+		}
+		c.planAsk(now)
+	case now >= c.askAt:
+		c.askPause = min(max(2*c.askPause, secondAsk), rarestAsk)
+		if c.planAsk(now); c.mayFollow() {
+			c.visitor.AskForRoom(now, c.node.rand.IntN(fleet.Seats), c.returnToFeed)
+		}
+	}
+}
+
+func (c *Channel) planAsk(now mono.Time) {
+	span := max(firstAsk, time.Duration(c.members)*time.Second/asksPerSecond)
+	c.askAt = now.Add(c.askPause + time.Duration(c.node.rand.Int64N(int64(span))))
+}
+
+// mayFollow reports whether the member's links do nothing that the keepers would not.
+func (c *Channel) mayFollow() bool {
+	return c.meshed() && !c.settings.Joining && c.needs().OnlyStays() && !c.visitor.Stuck()
+}
+
+func (c *Channel) returnToFeed(now mono.Time) {
+	if c.mayFollow() {
+		c.returnedAt = now
+		c.unlink(now)
+	}
+}
+
+// Frugal implements [visit.Follower].
+func (v *visited) Frugal() bool {
+	uplink := v.queue.Uplink()
+	return uplink.Metered || uplink.Limited && uplink.Proven < weakUplink
+}
+
+// Guided implements [visit.Follower]. With an introducer the member needs no addresses.
+func (v *visited) Guided(now mono.Time, guide *visit.Guide) {
+	if !guide.Crowd {
+		return
+	}
+	c := (*Channel)(v)
+	c.election.HearCensus(now, guide.Epoch, guide.Census)
+	if c.followElection(); len(c.Introducers()) == 0 && c.onVisit {
+		c.group.AddSeeds(now, mesh.Seeds{Members: guide.Members})
+	}
+}
+
+// StoredGuide implements [visit.Follower].
+func (v *visited) StoredGuide() []byte { return v.settings.Fleet.Guide }
+
+// StoreGuide implements [visit.Follower].
+func (v *visited) StoreGuide(encoded []byte) {
+	if !v.left {
+		v.writer.Amend(func(s *Settings) { s.Fleet.Guide = encoded })
+	}
+}
+
+// Overhear takes the frame of an ephemeral message that has come by no link.
+func (v *visited) Overhear(_ mono.Time, encoded []byte) {
+	if r := wire.NewReader(encoded); frame.Kind(r.Byte()) == frame.KindEphemeral {
+		v.Touch()
+		(*Channel)(v).receiveEphemeral(nil, &r)
+	}
+}
+
+// receiveEphemeral takes the rest of such a frame from a neighbour, or with nil from a visitor or a keeper.
+func (c *Channel) receiveEphemeral(from *mesh.Peer, r *wire.Reader) {
+	f := frame.ReadEphemeral(r)
+	if r.Err() != nil || !c.MayServe(f.Author) || !c.spreader.Ephemeral(c.now(), from, &f) {
+		return
+	}
+	if c.hosted != nil {
+		c.hosted.PassOn(c.now(), f.Append(nil))
+	}
+	if text, ok := c.box.OpenEphemeral(f.Author, f.Payload); ok {
+		c.emit(Event{Kind: Ephemeral, From: f.Author, Payload: text})
+	}
+}
+
+func (v *visited) Large() bool { return v.members >= cmp.Or(v.node.followFrom, largeChannel) }
+
+func (v *visited) CoreSize() int { return cmp.Or(v.node.followFrom, largeChannel) / corePart }
+
+func (v *visited) SetFollowed(followed bool) { v.packer.Followed = followed }
+
+func (v *visited) Census() (uint64, census.Sketch) { return v.election.Census() }
+
+func (v *visited) Count(member wire.Key) {
+	v.election.Count(v.Now(), member)
+	if v.election.Members(v.Now()) != v.members {
+		(*Channel)(v).followElection()
+		v.Touch()
+	}
+}
+
+// SetFollowFrom replaces the size from which a channel's members follow in place of linking, unless that is 0. It is for tests.
+func (n *Node) SetFollowFrom(members int) { n.followFrom = members }
+
+// MirrorConfig returns the node's part of what a keeper needs to mirror channels.
+func (n *Node) MirrorConfig() mirror.Config {
+	swamped := func(now mono.Time) bool { return n.reception.Allowance().Swamped(now) }
+	return mirror.Config{Self: n.Key(), Codec: n.config.Codec, Rand: n.rand, Calls: n.sessions(), Intake: &n.intake, Egress: &n.allowance.Egress, Swamped: swamped}
+}

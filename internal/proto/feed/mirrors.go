@@ -1,0 +1,211 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// In a busy channel a reader gets its bytes from the keepers that a guide names, which this file calls mirrors, though seats may be
+// among them. Only the seats' heads say what it lacks. Whatever a mirror does not bring, the reader asks a seat for.
+
+const (
+	// A reader asks up to mirrorTries that are busy before it turns to the seats and to helpers.
+	mirrorTries = 3
+	// A mirror that has failed or is full is left alone for shunFor. After maxFailures in a row, all are for directFor.
+	shunFor, maxFailures, directFor = 5 * time.Second, 3, 2 * time.Second
+	// A mirror has failed if its first bytes take over firstBytesWait and four round trips, or its bytes have added nothing to the log for
+	// barrenWait. While they are being verified it has verifySlack times as long.
+	firstBytesWait, barrenWait, verifySlack = 500 * time.Millisecond, 2 * time.Second, 4
+	// A stream that beats has lost its mirror once it has been silent for missedBeats and two round trips.
+	missedBeats = 2 * beatEvery
+	// Two keepers' guides may differ for a moment. So a reader moves to a better mirror at most every moveEvery.
+	moveEvery = time.Second
+	// A reader that has been turned away reads again after fullPause, so that it stays up to date while it links.
+	fullPause = 300 * time.Millisecond
+)
+
+type mirroring struct {
+	// mirrors holds them in the reader's order of preference. It stays with chosen, unless that is nil, for as long as that serves.
+	mirrors []*holder
+	chosen  *holder
+	// moves is true if a better one is new. It does not leave its own for that before moveAt.
+	moves  bool
+	moveAt mono.Time
+	// eager is true if a mirror is to be read before any seat has named its heads.
+	eager bool
+	// misplaced, unless nil, is a read that began before the reader knew of mirrors.
+	misplaced *read
+	// failures counts the reads from mirrors that have failed in a row. No mirror is asked before directUntil.
+	failures    int
+	directUntil mono.Time
+	// grownAt is when a mirror's bytes last added to the log.
+	grownAt mono.Time
+	// silence is missedBeats while the present stream beats, and otherwise 0.
+	silence time.Duration
+}
+
+// SetMirrors takes the keepers to read from, best first. The reader moves only if its own has gone, or a better one is new.
+func (r *Reader) SetMirrors(now mono.Time, keepers []fleet.Keeper) {
+	before := r.mirrors
+	r.mirrors = nil
+	for i, k := range keepers {
+		if at := slices.IndexFunc(before, func(h *holder) bool { return h.Keeper == k }); at >= 0 {
+			r.mirrors = append(r.mirrors, before[at])
+			continue
+		}
+		if r.mirrors = append(r.mirrors, &holder{Keeper: k, mirror: true}); i == 0 {
+			r.moves = r.chosen != nil
+		}
+	}
+	if !slices.Contains(r.mirrors, r.chosen) {
+		r.chosen = nil
+	}
+	if d := r.read; d != nil && len(before) == 0 && len(keepers) > 0 && d.holder.Keeper != keepers[0] {
+		r.misplaced = d
+	}
+	if !slices.Equal(before, r.mirrors) {
+		r.wake(now)
+	}
+}
+
+// Anticipate has the best mirror read at once. That saves a phone which wakes in a busy channel the round trip of its look.
+func (r *Reader) Anticipate() { r.eager = true }
+
+// bestMirror returns the one to read from now, or nil.
+func (r *Reader) bestMirror(now mono.Time) *holder {
+	if now < r.directUntil {
+		return nil
+	}
+	if r.moves && now >= r.moveAt {
+		r.chosen, r.moves, r.moveAt = nil, false, now.Add(moveEvery)
+	}
+	if h := r.chosen; h != nil && now >= h.restUntil && !r.failing(h) {
+		return h
+	}
+	busy := 0
+	for _, h := range r.mirrors {
+		switch {
+		case now >= h.restUntil && !r.failing(h):
+			r.chosen = h
+			return h
+		case now < h.restUntil && h.busy:
+			if busy, r.due = busy+1, min(r.due, h.restUntil); busy == mirrorTries {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// mirrorFor returns a mirror that may have what the seats have named, or nil. Seat is the one that would be read, or nil if all are busy.
+func (r *Reader) mirrorFor(now mono.Time, seat *holder, gaps []wire.ID) *holder {
+	h := r.bestMirror(now)
+	if h == nil {
+		return nil
+	}
+	for _, k := range r.keepers {
+		if k == seat || seat == nil && k.busy {
+			h.heads = k.heads
+		}
+	}
+	wants := r.wantsOf(h, gaps)
+	tried := func(id wire.ID) bool { return h.asked[id] }
+	if len(h.asked) > maxSkipped {
+		h.asked = nil
+	}
+	if len(wants) == 0 || slices.ContainsFunc(wants, tried) || len(gaps) > 0 && gaps[0].Height < r.config.Member.FetchFrom() {
+		return nil
+	}
+	return h
+}
+
+// toFollow returns the holder whose stream is to stay open, or nil.
+func (r *Reader) toFollow(now mono.Time) *holder {
+	if r.followed == nil && !r.eager {
+		return nil
+	}
+	if r.eager = false; r.followed == nil && r.read != nil {
+		return nil
+	}
+	if h := r.bestMirror(now); h != nil {
+		return h
+	}
+	return r.followed
+}
+
+// noteGrowth follows a batch that has added to the log.
+func (r *Reader) noteGrowth(now mono.Time, d *read) {
+	if d.holder.mirror {
+		r.failures, r.grownAt = 0, now
+	}
+}
+
+// watchMirror ends a read that its keeper has turned away, or whose mirror has failed.
+func (r *Reader) watchMirror(now mono.Time) {
+	d := r.read
+	switch {
+	case d == nil:
+	case d.full:
+		r.closeRead()
+		d.holder.busy, r.followAt = false, now.Add(fullPause)
+		if d.holder.mirror {
+			d.holder.restUntil = now.Add(shunFor)
+		}
+	case d == r.misplaced && !d.atEnd && d.atEndAt == 0:
+		r.closeRead()
+	case !d.holder.mirror:
+	case r.failing(d.holder) || now >= r.failsAt(d):
+		r.ShunMirror(now)
+	}
+}
+
+// failsAt returns when a read from a mirror counts as failed, unless it gets further.
+func (r *Reader) failsAt(d *read) mono.Time {
+	since, trip := max(d.openedAt, r.grownAt, cmp.Or(r.behindSince, d.heardAt)), r.config.Sessions.Trip()
+	switch {
+	case r.Late: // the node may only be slow to read its packets
+	case !d.flows && r.config.Intake.Room() > 0:
+		return d.openedAt.Add(firstBytesWait + 4*trip)
+	case r.Verifying() || r.config.Intake.Room() == 0:
+		return since.Add(verifySlack * barrenWait)
+	case r.silence > 0 && d.ended:
+		return min(d.heardAt.Add(r.silence+2*trip), since.Add(barrenWait))
+	case !d.atEnd:
+		return since.Add(barrenWait)
+	}
+	return mono.Never
+}
+
+// ShunMirror leaves the mirror that is being read, since that has not brought what it should. It reports whether there is one.
+func (r *Reader) ShunMirror(now mono.Time) bool {
+	d := r.read
+	if d == nil || !d.holder.mirror {
+		return false
+	}
+	r.closeRead()
+	r.mirrorFailed(now, d.holder)
+	r.wake(now)
+	return true
+}
+
+func (r *Reader) mirrorFailed(now mono.Time, h *holder) {
+	h.busy, h.restUntil = false, now.Add(shunFor)
+	if r.failures++; r.failures >= maxFailures {
+		r.failures, r.directUntil = 0, now.Add(directFor)
+	}
+}
+
+// mirrorRefused takes a refusal that is neither for being busy, nor a request to ask again.
+func (r *Reader) mirrorRefused(now mono.Time, h *holder, why Refusal) {
+	if r.mirrorFailed(now, h); !why.Passing { // the others would say the same
+		r.directUntil = now.Add(directFor)
+	}
+}
+
+// HasMirrors reports whether SetMirrors has named any since the last Stop.
+func (r *Reader) HasMirrors() bool { return len(r.mirrors) > 0 }

@@ -1,0 +1,147 @@
+package feed
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+)
+
+// A follower has no links, so what neighbours would tell it comes in its stream, between the bundles.
+
+const (
+	// A note waits up to noteDelay for a bundle to share its packets with.
+	noteDelay = 100 * time.Millisecond
+	// A server beats from when its log has grown briskGrowths times within about beatMemory, until it has not grown for that long.
+	beatEvery, briskGrowths, beatMemory = 150 * time.Millisecond, 8, 2 * time.Second
+	// maxNotes bounds those that wait for one stream. A reader that is behind misses further ephemeral messages.
+	maxNotes = 64
+)
+
+// NoteKind says what a note holds. The values are a format, and a reader ignores those that it does not know.
+type NoteKind byte
+
+const (
+	// NoteGuide holds the channel's guide, which is empty once there is none. It comes at the start of a stream, and after each change.
+	NoteGuide NoteKind = iota + 1
+	// NoteEphemeral holds an ephemeral message, as its frame.
+	NoteEphemeral
+	// NoteFull says that the keeper cannot afford the reader as a follower. No more bundles come.
+	NoteFull
+	// NoteBeat holds 1 if the server will send something at least every beatEvery from now on, and 0 once it stops that.
+	// So a follower of a busy channel can tell a dead server from a pause in the channel.
+	NoteBeat
+)
+
+// Note is the content of a frameNote.
+type Note struct {
+	Kind NoteKind
+	Body []byte
+}
+
+// Guide is what a server tells its readers of the channel and its other servers.
+type Guide struct {
+	Bytes []byte
+	// Crowd is true if the readers are to go on following, and not to link, for as long as they are awake.
+	Crowd bool
+}
+
+// noting is a server's state of that.
+type noting struct {
+	guide Guide
+	// notesAt, unless 0, is when the notes that still wait leave by themselves.
+	notesAt mono.Time
+	// growths meters how often the log grows. It last did so at grownAt, and the last beat left at beatAt.
+	growths         flow.Meter
+	grownAt, beatAt mono.Time
+	beating         bool
+}
+
+// Guide returns the last that was set.
+func (s *Server) Guide() Guide { return s.guide }
+
+// SetGuide has the readers told of a guide, if it is new.
+func (s *Server) SetGuide(now mono.Time, guide Guide) {
+	changed := !bytes.Equal(guide.Bytes, s.guide.Bytes)
+	if s.guide = guide; changed {
+		s.Tell(now, Note{NoteGuide, guide.Bytes})
+	}
+}
+
+// Tell sends a note to the readers that take notes.
+func (s *Server) Tell(now mono.Time, note Note) {
+	for _, st := range s.streams {
+		replaces := note.Kind != NoteEphemeral
+		st.notes = slices.DeleteFunc(st.notes, func(old Note) bool { return replaces && old.Kind == note.Kind })
+		if st.plan != nil && st.guided && (replaces || st.follows && len(st.notes) < maxNotes) {
+			st.notes = append(st.notes, note)
+		}
+	}
+	if s.notesAt == 0 && s.Streams() > 0 {
+		s.notesAt = now.Add(noteDelay)
+		s.due = min(s.due, s.notesAt)
+		s.host.Touch()
+	}
+}
+
+// greeting returns the first notes of a stream.
+func (s *Server) greeting() (notes []Note) {
+	if len(s.guide.Bytes) > 0 {
+		notes = append(notes, Note{NoteGuide, s.guide.Bytes})
+	}
+	if s.beating {
+		notes = append(notes, Note{NoteBeat, []byte{1}})
+	}
+	return notes
+}
+
+// tickNotes plans a beat if one is due, and lets the notes leave that have waited.
+func (s *Server) tickNotes(now mono.Time) {
+	brisk := s.beating && now.Sub(s.grownAt) < beatMemory || s.growths.Count(now, beatMemory) >= briskGrowths
+	beats := brisk && len(s.guide.Bytes) > 0
+	if beats != s.beating || beats && now.Sub(max(s.grownAt, s.beatAt)) >= beatEvery {
+		s.beating, s.beatAt = beats, now
+		s.Tell(now, Note{NoteBeat, []byte{byte(flagIf(beats, 1))}})
+		s.notesAt = 0
+	}
+	if s.beating {
+		s.due = min(s.due, max(s.grownAt, s.beatAt).Add(beatEvery))
+	}
+	if s.notesAt <= now {
+		s.notesAt = 0
+	} else {
+		s.due = min(s.due, s.notesAt)
+	}
+}
+
+// addNotes ends a chunk with the notes that wait. A chunk with no bundle takes them only once they are due.
+func (st *stream) addNotes(now mono.Time, c *chunk) {
+	if len(st.notes) == 0 || c.size == 0 && now < st.server.notesAt && !st.turnedAway {
+		return
+	}
+	for _, note := range st.notes {
+		c.add(frameNote, append([]byte{byte(note.Kind)}, note.Body...))
+	}
+	if st.notes = nil; st.plan.atEnd && !st.plan.cut {
+		c.add(frameEnd, nil)
+	}
+}
+
+func (d *read) takeNote(now mono.Time, content []byte) {
+	if len(content) == 0 {
+		return
+	}
+	note := Note{NoteKind(content[0]), content[1:]}
+	if note.Kind == NoteFull {
+		d.full = true
+		d.reader.wake(now)
+	}
+	if note.Kind == NoteBeat && d == d.reader.read {
+		d.reader.silence = time.Duration(flagIf(bytes.Equal(note.Body, []byte{1}), 1)) * missedBeats
+	}
+	if hear := d.reader.config.Note; hear != nil {
+		hear(now, note)
+	}
+}

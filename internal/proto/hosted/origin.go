@@ -1,0 +1,135 @@
+package hosted
+
+import (
+	"math/bits"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/census"
+	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/feed"
+	"kestrel.example/skein/internal/proto/mirror"
+	"kestrel.example/skein/internal/proto/visit"
+)
+
+// This file has what a seat does for its channel's mirrors, and for the members that follow in place of linking.
+
+const (
+	// A seat counts its watchers as members once about manyWatches have come within watchMemory. The members of a smaller channel link, and count themselves.
+	manyWatches, watchMemory = 100, 2 * time.Second
+	// A guide's addresses are replaced every membersLife. Each change costs every follower a packet.
+	membersLife = time.Minute
+)
+
+// Counter is a keeper's channel as it counts the members.
+type Counter interface {
+	// Large reports whether there are so many that they follow in place of linking.
+	Large() bool
+	// CoreSize returns about how many of them are to link all the same.
+	CoreSize() int
+	// Census returns the present count, and Count adds a member to it.
+	Census() (epoch uint64, sketch census.Sketch)
+	Count(member wire.Key)
+	// SetFollowed sets [Packer.Followed].
+	SetFollowed(followed bool)
+	// Overhear takes the frame of an ephemeral message.
+	Overhear(now mono.Time, frame []byte)
+}
+
+type attendance struct {
+	watches flow.Meter
+	// latest holds the addresses of the last watchers, and named those that guides have held since namedAt.
+	latest, named []netip.AddrPort
+	namedAt       mono.Time
+	// One awake member in 2^halvings is to stay in the mesh.
+	halvings uint8
+}
+
+// Present implements [visit.Audience].
+func (s shelf) Present(visitor fleet.Keeper) {
+	a := &s.attendance
+	if a.watches.Add(s.Now(), watchMemory, 1); !s.Large() && a.watches.Count(s.Now(), watchMemory) < manyWatches {
+		return
+	}
+	if s.Count(visitor.Key); !slices.Contains(a.latest, visitor.Addr) {
+		a.latest = append(a.latest[max(0, len(a.latest)+1-visit.MaxGuideMembers):], visitor.Addr)
+	}
+}
+
+// PassOn sends the frame of an ephemeral message to the followers, if the channel is one whose followers do not link.
+func (c *Channel) PassOn(now mono.Time, frame []byte) {
+	if c.desk != nil && c.desk.Reads() != nil && c.desk.Reads().Guide().Crowd {
+		c.desk.Reads().Tell(now, feed.Note{Kind: feed.NoteEphemeral, Body: frame})
+	}
+}
+
+// Origin returns the channel as its mirrors' roster sees it.
+func (c *Channel) Origin() mirror.Origin { return origin{shelf{c.member, c}} }
+
+type origin struct{ shelf }
+
+func (o origin) Link() wire.Secret { return o.config.Secret }
+func (o origin) Packs() bool       { return o.config.Seats.Acts(o.config.ID) }
+func (o origin) Erasures() uint64  { return o.Desk().Erasures() }
+func (o origin) Erasing() bool     { return o.config.Guard.Erasing() }
+
+func (o origin) TrimmedUnder() uint64 { return o.config.Store.TrimmedUnder() }
+
+func (o origin) Redacted() ([]wire.PostID, uint64) { return o.config.Guard.RedactedPosts() }
+
+func (o origin) Refusal(reader wire.Key) fleet.Refusal {
+	_, refusal := o.Standing(reader)
+	return refusal
+}
+
+func (o origin) Reads() *feed.Server {
+	if o.desk == nil {
+		return nil
+	}
+	return o.desk.Reads()
+}
+
+func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
+	if guide != nil && o.Large() {
+		guide.Crowd, guide.Members = true, o.someMembers(now)
+		guide.Epoch, guide.Census = o.Census()
+		guide.Core = o.core(followers + len(o.Peers()))
+	}
+	o.SetFollowed(guide != nil && guide.Room && followers > len(o.Peers()))
+	encoded := guide.Append(nil)
+	o.Desk().NeedReads().SetGuide(now, feed.Guide{Bytes: encoded, Crowd: guide != nil && guide.Crowd})
+	return encoded
+}
+
+// core returns that of a guide, given about how many members are awake. It changes only once that has clearly halved or doubled.
+func (o origin) core(awake int) uint8 {
+	a, size := &o.attendance, o.CoreSize()
+	if size == 0 {
+		return 0
+	}
+	if drawn := awake >> a.halvings; 4*drawn < 3*size || 2*drawn > 5*size {
+		a.halvings = uint8(max(bits.Len(uint(awake/size)), 1) - 1)
+	}
+	return a.halvings + 1
+}
+
+// someMembers prefers the neighbours that anybody can reach to the latest watchers.
+func (o origin) someMembers(now mono.Time) []netip.AddrPort {
+	a := &o.attendance
+	if len(a.named) > 0 && now.Sub(a.namedAt) < membersLife {
+		return a.named
+	}
+	a.named, a.namedAt = nil, now
+	for _, p := range o.Peers() {
+		if p.Public && o.config.Seats.List().Index(p.Key) < 0 {
+			a.named = append(a.named, p.Addr)
+		}
+	}
+	a.named = append(a.named, a.latest...)
+	a.named = a.named[:min(len(a.named), visit.MaxGuideMembers)]
+	return a.named
+}

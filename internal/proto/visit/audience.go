@@ -1,0 +1,57 @@
+package visit
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed"
+)
+
+// This file has what a desk does for the members that follow in place of linking.
+
+// Audience is a keeper's channel as far as its followers are concerned.
+type Audience interface {
+	// Present takes a caller that is staying awake, so that the channel's size includes those with no links.
+	Present(visitor fleet.Keeper)
+	// Overhear takes the frame of an ephemeral message.
+	Overhear(now mono.Time, frame []byte)
+}
+
+// SetAudience has the desk pass those on.
+func (d *Desk) SetAudience(audience Audience) { d.audience = audience }
+
+// Reads returns the server of the channel's feed, or nil if there has been no need for one.
+func (d *Desk) Reads() *feed.Server { return d.reads }
+
+// NeedReads is Reads, and never returns nil.
+func (d *Desk) NeedReads() *feed.Server {
+	if d.reads == nil {
+		d.reads = feed.NewServer(d.shelf, feedHost{d}, true)
+		d.reads.Share(&d.keeper.Allowance().Egress)
+	}
+	return d.reads
+}
+
+// Erasures is that of its [feed.Host].
+func (d *Desk) Erasures() uint64 { return erasures(d.shelf) }
+
+func (d *Desk) guide() []byte {
+	if d.reads == nil {
+		return nil
+	}
+	return d.reads.Guide().Bytes
+}
+
+func (d *Desk) notePresent(request session.Request) {
+	if d.audience != nil {
+		d.audience.Present(partyOf(request))
+	}
+}
+
+func (d *Desk) takeEphemeral(now mono.Time, request session.Request, r *wire.Reader) {
+	if d.audience != nil {
+		d.audience.Overhear(now, r.Bytes(r.Len()))
+	}
+	d.answer(request, nil)
+}
