@@ -62,7 +62,7 @@ func (k *keepers) prepare(_ context.Context, load Load) (parts []part) {
 		if load.Alone {
 			asked = 1
 		}
-		parts = append(parts, timed("sends", duration, k.crowd.PrepareSends(load.Sends, duration, asked)))
+		parts = append(parts, timed("sends", duration, k.crowd.PrepareSends(load.Sends, duration, asked, load.Reading)))
 	}
 	if load.Readers > 0 {
 		parts = append(parts, func() (string, error) {

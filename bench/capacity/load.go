@@ -17,6 +17,8 @@ type Load struct {
 	Cold bool
 	// Alone has messages go to the measured keeper only, so that a small machine can load it fully. Its siblings copy them by polls.
 	Alone bool
+	// Reading has the authors cite the heads that a keeper shows, as phones do.
+	Reading bool
 	// Only, unless empty, is a part of the names of the systems that get this load.
 	Only string
 }
@@ -36,6 +38,8 @@ func ParseLoad(text string) (load Load, err error) {
 			load.Cold = true
 		case "alone":
 			load.Alone = true
+		case "reading":
+			load.Reading = true
 		case "only":
 			load.Only = value
 		default:

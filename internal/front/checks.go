@@ -7,11 +7,11 @@ import (
 	"kestrel.example/skein/internal/proto/visit"
 )
 
-// checkBatch is the number of signatures from which a larger batch gains little.
-const checkBatch = 64
+// A signature costs half as much in a batch of fairBatch as alone, and batches of over checkBatch gain little more.
+const fairBatch, checkBatch = 24, 64
 
 // checkDeposits takes deposits that wait for their checks, and puts them in line for the engine. There is one such goroutine for each
-// core. While they keep up, each takes one deposit at a time. Once they do not, batches form, in which a signature costs half as much.
+// core. A second begins only when a fair batch waits, so batches form as soon as one is busy, and no deposit waits for a timer.
 func (g *Group) checkDeposits() {
 	var items []item
 	var deposits []*visit.Precheck
@@ -21,7 +21,9 @@ func (g *Group) checkDeposits() {
 			return
 		case <-g.inbox.uncheckedStirred:
 		}
-		items = g.inbox.takeUnchecked(items[:0])
+		if items = g.inbox.takeUnchecked(items[:0]); len(items) == 0 {
+			continue
+		}
 		for _, i := range items {
 			deposits = append(deposits, i.deposit)
 		}
@@ -42,17 +44,24 @@ func (in *inbox) takeUnchecked(items []item) []item {
 	count := min(len(in.unchecked), checkBatch)
 	items = append(items, in.unchecked[:count]...)
 	clear(in.unchecked[:count])
-	if in.unchecked = in.unchecked[count:]; len(in.unchecked) > 0 {
+	in.unchecked, in.checking = in.unchecked[count:], in.checking+count
+	in.stirCheckers()
+	return items
+}
+
+// stirCheckers wakes one if a batch is due. The caller holds mu.
+func (in *inbox) stirCheckers() {
+	if len(in.unchecked) >= fairBatch || len(in.unchecked) > 0 && in.checking == 0 {
 		signal(in.uncheckedStirred)
 	}
-	return items
 }
 
 // putChecked always has room. The deposits keep the times at which they came.
 func (in *inbox) putChecked(items []item) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.queues[deposits] = append(in.queues[deposits], items...)
+	in.queues[deposits], in.checking = append(in.queues[deposits], items...), in.checking-len(items)
+	in.stirCheckers()
 	signal(in.stirred)
 }
 

@@ -69,8 +69,9 @@ type inbox struct {
 	queues [classes][]item
 	bytes  [classes]int
 	notes  []visit.LookNote
-	// unchecked holds the items that join the queue of deposits after their checks.
+	// unchecked holds the items that join the queue of deposits after their checks, and checking counts those that are being checked.
 	unchecked []item
+	checking  int
 }
 
 func newInbox() *inbox {
@@ -113,7 +114,7 @@ func (in *inbox) put(c class, i item) bool {
 	i.since, in.bytes[c] = time.Now(), in.bytes[c]+i.size()
 	if i.deposit != nil {
 		in.unchecked = append(in.unchecked, i)
-		signal(in.uncheckedStirred)
+		in.stirCheckers()
 	} else {
 		in.queues[c] = append(in.queues[c], i)
 		signal(in.stirred)
@@ -124,7 +125,7 @@ func (in *inbox) put(c class, i item) bool {
 // count returns how many items of a class wait. The caller holds mu.
 func (in *inbox) count(c class) int {
 	if c == deposits {
-		return len(in.queues[c]) + len(in.unchecked)
+		return len(in.queues[c]) + len(in.unchecked) + in.checking
 	}
 	return len(in.queues[c])
 }

@@ -17,7 +17,10 @@ const crowdAuthors = 1024
 
 // PrepareSends connects authors to the first so many keepers, and returns what has them send. A message ends once two keepers
 // have it on disk under one view, or the first if only that is asked.
-func (c *Crowd) PrepareSends(rate int, duration time.Duration, keepers int) func() Outcome {
+//
+// Each message cites all kept messages that no other has cited, up to 100. If the authors read, it cites the heads that a keeper
+// has last shown, as a phone's does. In a busy channel those are a few packed bundles.
+func (c *Crowd) PrepareSends(rate int, duration time.Duration, keepers int, reading bool) func() Outcome {
 	s, asked := newSchedule(rate, duration), c.list.Keepers[:keepers]
 	authors := make([]*crowdPhone, min(crowdAuthors, len(s.took)))
 	var connected sync.WaitGroup
@@ -34,10 +37,13 @@ func (c *Crowd) PrepareSends(rate int, duration time.Duration, keepers int) func
 	connected.Wait()
 	return func() Outcome {
 		outcome := s.run(func(i int) {
-			m := &message{author: authors[i%len(authors)], channel: &c.channels[pickWithinPeak(len(c.channels), rate)], keepers: asked, kept: func() { s.end(i) }}
+			m := &message{author: authors[i%len(authors)], channel: &c.channels[pickWithinPeak(len(c.channels), rate)], keepers: asked, reading: reading, kept: func() { s.end(i) }}
 			m.send()
 		})
 		c.eachSocket(len(authors), func(i int) { authors[i].sleep() })
+		for i := range c.channels {
+			c.channels[i].looking.Store(false)
+		}
 		return outcome
 	}
 }
@@ -59,6 +65,7 @@ type message struct {
 	author  *crowdPhone
 	channel *channel
 	keepers []fleet.Keeper
+	reading bool
 	deps    []wire.ID
 	bundle  *wire.Bundle
 	// views holds those of the receipts. Kept is nil once it has been called.
@@ -78,6 +85,27 @@ func (m *message) send() {
 	})
 }
 
+// read follows the message's keeping. An author that reads asks a keeper for the channel's heads, unless another is doing so.
+func (m *message) read(seat int) {
+	a, c := m.author, m.channel
+	if !m.reading {
+		c.advance(m.deps, m.bundle.ID)
+		return
+	}
+	if busy := c.looking.Swap(true); busy {
+		return
+	}
+	call := visit.LookCall(c.link, a.public(), m.keepers[seat], func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.looking.Store(false); view != (fleet.View{}) {
+			c.heads = heads
+		}
+	})
+	call.Prompt = true
+	a.Call(a.now(), call)
+}
+
 func (m *message) deposit(seat int) {
 	a := m.author
 	call := visit.DepositCall(m.channel.link, a.public(), m.keepers[seat], m.bundle, func(view fleet.View, had bool, _ fleet.Refusal) {
@@ -87,8 +115,8 @@ func (m *message) deposit(seat int) {
 		switch counts := had && view != (fleet.View{}); {
 		case m.kept == nil:
 		case counts && (len(m.keepers) == 1 || slices.Contains(m.views[:], view)):
-			m.channel.advance(m.deps, m.bundle.ID)
 			m.kept()
+			m.read(seat)
 			m.kept = nil
 		case counts:
 			m.views[seat] = view

@@ -41,6 +41,8 @@ type channel struct {
 	id   wire.ChannelID
 	// receipted has a height for which each keeper has given a receipt.
 	receipted [fleet.Seats]atomic.Uint64
+	// looking is true while an author asks for the heads.
+	looking atomic.Bool
 
 	mu sync.Mutex
 	// heads are those of the kept messages, in ascending order. The slice is only replaced.
