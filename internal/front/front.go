@@ -50,14 +50,15 @@ type front struct {
 	// sent is the BytesOut of its counts.
 	sent atomic.Uint64
 
-	mu       sync.Mutex // guards all below
-	endpoint *session.Endpoint
-	jobs     offload.Queue
-	consent  consent.Host
-	timer    *time.Timer
-	timerAt  mono.Time
-	counts   Counts
-	budget   budget
+	mu        sync.Mutex // guards all below
+	endpoint  *session.Endpoint
+	jobs      offload.Queue
+	consent   consent.Host
+	timer     *time.Timer
+	timerAt   mono.Time
+	counts    Counts
+	budget    budget
+	postponed postponed
 	// wall is the time of the present turn. Out and notes gather what it yields.
 	wall  time.Time
 	out   udp.Batch
@@ -168,13 +169,14 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 			f.deliver(job.Done)
 		}
 	}
+	f.answerPostponed(now)
 	f.passNotes()
 	f.reviewBudget(now)
 	f.endpoint.Flush(now)
 	f.write()
 	f.sent.Store(f.counts.BytesOut)
 	f.unsent.Store(int64(f.endpoint.Held()))
-	if due := min(f.endpoint.Deadline(), now.Add(longestSleep)); due < f.timerAt || f.timerAt <= now {
+	if due := min(f.endpoint.Deadline(), f.postponed.deadline(), now.Add(longestSleep)); due < f.timerAt || f.timerAt <= now {
 		f.timerAt = due
 		f.timer.Reset(due.Sub(now))
 	}
@@ -208,7 +210,7 @@ func (f *front) handle(now mono.Time, request session.Request) {
 		further = g.config.ChecksWait()
 	}
 	shed := g.inbox.shedding(c, further)
-	if shed > 0 && shed > visit.Rank(request.From(), request.Body, f.wall) && g.config.Board.Postpone(request) {
+	if shed > 0 && shed > visit.Rank(request.From(), request.Body, f.wall) && f.postpone(now, c, request) {
 		f.counts.TurnedAway++
 		return
 	}

@@ -243,7 +243,16 @@ func TestNothingThatTheEngineSaysLeavesBeforeItsStepHasEnded(t *testing.T) {
 
 func TestRequestsThatWouldWaitLongArePostponedByClass(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
-		postponed := func(kind byte) bool { return bytes.HasPrefix(*b.call(kind), []byte{byte(fleet.Opening)}) }
+		postponed := func(kind byte) bool {
+			answer := b.call(kind)
+			if kind == aDeposit {
+				early := len(*answer) > 0
+				if b.converse(depositRest); early {
+					t.Error("a deposit is refused at once, so its caller would soon be back")
+				}
+			}
+			return bytes.HasPrefix(*answer, []byte{byte(fleet.Opening)})
+		}
 		b.occupy()
 		if postponed(aDeposit) {
 			t.Error("the first deposit is postponed")
