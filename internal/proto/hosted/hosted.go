@@ -26,6 +26,10 @@ import (
 // A channel streams once its log has grown streamCommits times within about streamMemory. One burst must not send all whom it wakes into the mesh.
 const streamCommits, streamMemory = 8, 2 * time.Second
 
+// unlinkedCache is how many bytes of parsed bundles a channel with no links keeps: its last few messages, for pushes and siblings.
+// Readers of the feed get stored bytes. A member's cache would take over 2 GB for 6,000 channels.
+const unlinkedCache = 2 << 10
+
 // Seats is the keeper's place in its fleet.
 type Seats interface {
 	List() *fleet.List
@@ -115,6 +119,7 @@ type Channel struct {
 // Open returns one. It reads the channel's subscriptions, and with a sender it pushes.
 func Open(config Config, member Member, sender *push.Sender) *Channel {
 	c := &Channel{config: config, member: member}
+	config.Store.ForgetParsed(unlinkedCache)
 	if c.pusher = push.Open(member.Now(), pushed{c}, sender); c.pusher != nil {
 		member.Touch()
 	}
@@ -198,6 +203,9 @@ func (c *Channel) TickPushes(now mono.Time) {
 
 // Committed notes that more of the log is on disk.
 func (c *Channel) Committed(now mono.Time) {
+	if len(c.member.Peers()) == 0 {
+		c.config.Store.ForgetParsed(unlinkedCache)
+	}
 	if c.desk != nil {
 		c.growth.Add(now, streamMemory, 1)
 		c.desk.Tick(now)
