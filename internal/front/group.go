@@ -170,6 +170,9 @@ func (g *Group) feedEngine() {
 	}
 }
 
+// DepositsWait returns for how long the oldest deposit has waited for the engine.
+func (g *Group) DepositsWait() time.Duration { return g.inbox.wait(deposits) }
+
 // Unsent returns the bytes that wait in the buffers of the fronts' sessions.
 func (g *Group) Unsent() (bytes int) {
 	for _, f := range g.fronts {

@@ -12,6 +12,8 @@ import (
 const (
 	// grace is how long news of a sibling's is left to come by itself. Authors give a message to all three keepers.
 	grace = 300 * time.Millisecond
+	// longestIntakeWait bounds what is added to that while deposits wait.
+	longestIntakeWait = 2 * time.Second
 	// longLag is more than one fetch takes.
 	longLag = time.Second
 	// chaseEvery is how soon a debt is fetched again, and chasedAtOnce how many are after one poll.
@@ -58,6 +60,10 @@ type ledger struct {
 	// wants are those of the next poll.
 	wants []Want
 }
+
+// SetIntakeWait says for how long deposits now wait before the keeper takes them. A debt is fetched that much later, since its
+// messages are probably among them. Fetching them as well would double the work of a keeper that is already behind.
+func (s *Seats) SetIntakeWait(wait time.Duration) { s.intakeWait = min(wait, longestIntakeWait) }
 
 // Changed says that a channel has opened, or has more of its log or its annex on disk. It must precede any receipt for that.
 func (s *Seats) Changed(now mono.Time, channel wire.ChannelID) {
@@ -202,7 +208,7 @@ func (s *Seats) chase(now mono.Time, p *peer) {
 		switch {
 		case p.debts[d.channel] != d:
 			return true
-		case d.chaseAt > now || len(chased) == chasedAtOnce:
+		case d.chaseAt > now || !d.bars && d.chaseAt.Add(s.intakeWait) > now || len(chased) == chasedAtOnce:
 			return false
 		case s.pay(now, p, d):
 			return true

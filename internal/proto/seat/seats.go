@@ -125,6 +125,7 @@ type Seats struct {
 	replicated map[wire.ChannelID]bool
 	// confirmedAt is when another keeper has last shown the same list, and polledAt when one has last reached this one.
 	confirmedAt, polledAt mono.Time
+	intakeWait            time.Duration
 	saving
 }
 
