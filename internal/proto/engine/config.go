@@ -40,6 +40,8 @@ type Config struct {
 	Reserve store.Reserve
 	// Journal, if set, makes most commits one sync. FS must be it, or a layer on it.
 	Journal disk.Journal
+	// WriteBehind is that of [store.Options].
+	WriteBehind func(fsys disk.FS, suffix string) disk.FS
 	// Synced is true if [folder.Settle] has just succeeded.
 	Synced bool
 	// Key is stored if the folder has none, and must match if it has one. If both lack one, a new one is made.

@@ -26,7 +26,7 @@ func (n *Node) openFolder() (err error) {
 		FS: config.FS, Journal: config.Journal, Key: n.key, Rand: config.Rand, Commits: n.commits, Budget: n.budget,
 		Store: store.Options{
 			Author: n.Key(), Codec: config.Codec, Wall: config.Wall, Steady: config.Steady, Boot: config.Boot, Reserve: config.Reserve,
-			WriteBehind: config.Server, NoPostIndex: config.Server && config.Gateway == nil, // a keeper looks for repeats only so as not to push them
+			WriteBehind: config.WriteBehind, NoPostIndex: config.Server && config.Gateway == nil, // a keeper looks for repeats only so as not to push them
 		},
 	}, config.Synced)
 	if err != nil {
