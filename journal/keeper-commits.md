@@ -2,6 +2,8 @@
 
 **The target** was three times the messages of aa13b6f9 on four cores. **It is missed.** The engine's one lock still binds. What did change is that housekeeping no longer stalls sends, and that an overloaded keeper refuses early.
 
+[A later entry](keeper-messages.md) removes the loss near capacity that this one ends with.
+
 ## Housekeeping
 
 **The problem.** One commit took every channel that had work. When a new retention limit expired 1,200 channels, with 19 syncs each, another channel's message waited 12 s.
