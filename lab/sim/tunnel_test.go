@@ -40,6 +40,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		72000345: "at a round trip of 315 ms, a phone's attach is never answered, and it stays behind; the cause is not traced",
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
+		94000136: "a long branch under a phone's retention, which the keepers lack, comes at one message a wake",
 		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
 	} {
 		_, err := briefInTunnels.Try(budgeted(t), seed)
