@@ -38,8 +38,8 @@ var fates = map[string]string{
 	"Backfill": "L", "Confirmed": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
 	// These are one device's pushes.
 	"Fleet.Pending": "LD", "Fleet.Subscription": "LD", "Fleet.Told": "LD",
-	// This is one fleet's word.
-	"Fleet.Kept": "LF",
+	// These are one fleet's word.
+	"Fleet.Guide": "LF", "Fleet.Kept": "LF",
 	// These may be untrue of an older log.
 	"MaybeShortened": "LR", "Proven": "LR", "Recovery": "LR", "Shortened": "LR",
 	// These say who has the folder, and since when.

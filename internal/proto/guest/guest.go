@@ -150,10 +150,11 @@ func (g *Guest) TickErrands() {
 	g.tickStart()
 }
 
-// FleetReplaced forgets what the last fleet has kept, and has the next one given the subscription.
+// FleetReplaced forgets what the last fleet has kept and which mirrors it has named, and has the next one given the subscription.
 func (g *Guest) FleetReplaced() {
 	stored := &g.config.Settings.Fleet
-	if stored.Kept, g.kept.answered = (folder.Kept{}), nil; stored.Subscription != nil {
+	stored.Kept, stored.Guide, g.kept.answered = folder.Kept{}, nil, nil
+	if stored.Subscription != nil {
 		g.setSubscription(push.Target(*stored.Subscription))
 		g.subscription.newFleet = true
 	}
