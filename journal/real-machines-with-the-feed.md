@@ -45,3 +45,9 @@ Sending worked: a message was confirmed within 2 s at p99 however far behind its
    Each machine of phones sent 45,000 packets a second, and mostly worked on links and searches. By their profiles the three keepers did about 1.2 million full handshakes in the whole run, or 20 for each phone.
 3. **Joining was the same storm.** It took about 2,000 packets a phone, filled the machines for 100 s, and had barely ended when the sending began.
 4. **Three phones failed to start** in that storm, with "the disk does not answer". About 1,800 phones share each disk.
+
+## The next question
+
+Since run 1, phones [serve each other](phones-serve.md) at the rate that they can spare, keepers use 85% of their uplink and [admit followers](mirrors.md), and [joins are cheaper](cost-of-joining.md).
+Each of those was tried with at most 3,000 phones, simulated, or a few hundred real ones. The storms of run 1 needed 57,000 phones on each keeper, which one machine cannot hold.
+**Does the same run hold now, and if not, which of its four failures is left?** It needs the same 35 machines.
