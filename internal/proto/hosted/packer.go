@@ -35,6 +35,8 @@ const (
 	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
+	// Followers have no crew that would cover for a dead packer, and a fleet with room can afford a message that is packed twice.
+	followedIdleFor = 250 * time.Millisecond
 	// When an earlier seat comes back, visitors take up to handOver to call it again.
 	handOver = 15 * time.Second
 	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
@@ -53,7 +55,8 @@ type Publisher interface {
 
 // Packer holds the deposits that a keeper is to pack, since the channel has no crew or that is slow. Its zero value holds none.
 type Packer struct {
-	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back.
+	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back,
+	// and the other seats soon cover for it.
 	Followed bool
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit
@@ -240,7 +243,11 @@ func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 	if turn.First && (turn.Seat == 0 || turn.Carries || now.Sub(p.othersAt) >= takeOverWait+slack && now.Sub(d.at) >= slack) {
 		return true
 	}
-	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(idleFor)
+	wait := idleFor
+	if p.Followed {
+		wait = followedIdleFor
+	}
+	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(wait)
 	return idle || (d.forwarded || turn.First) && p.passed(turn, d)
 }
 

@@ -22,6 +22,8 @@ const (
 	busyLoad = 0.7
 	// reportEvery is the pause between two reports to a seat. One that has not answered for quietAfter is not followed.
 	reportEvery, quietAfter = 200 * time.Millisecond, 700 * time.Millisecond
+	// Nor is one whose answer takes answerSlack longer than its last, as long as another answers.
+	answerSlack = 150 * time.Millisecond
 	// A mirror serves for lease after it has sent a report that its source has answered.
 	lease = 2 * time.Second
 	// A mirror that no seat has wanted for leaveAfter has all seats take it off their guides. It ends after lingerFor, when its readers have moved on.
@@ -52,11 +54,18 @@ type mirror struct {
 // contact is a mirror's exchange with one seat.
 type contact struct {
 	fleet.Keeper
-	call     *session.Call // nil between two reports
-	reportAt mono.Time
+	call *session.Call // nil between two reports
+	// The next report is due at reportAt, and the last was sent at sentAt.
+	reportAt, sentAt mono.Time
 	// heardAt is when it last answered with no refusal, and first what it said then.
 	heardAt mono.Time
 	first   bool
+	// trip is how long its last answer took.
+	trip time.Duration
+}
+
+func (c *contact) answers(now mono.Time) bool {
+	return now.Sub(c.heardAt) < quietAfter && (c.call == nil || now.Sub(c.sentAt) < c.trip+answerSlack)
 }
 
 // moderation is what a mirror knows of an owned channel's records.
@@ -151,7 +160,7 @@ func (m *mirror) listHolds() bool {
 
 // chooseSource returns the seat that packs, since that has each bundle first. But a mirror fills its window from another seat.
 func (m *mirror) chooseSource(now mono.Time) int {
-	alive := func(seat int) bool { return seat >= 0 && now.Sub(m.seats[seat].heardAt) < quietAfter }
+	alive := func(seat int) bool { return seat >= 0 && m.seats[seat].answers(now) }
 	best := func(seat int) bool { return alive(seat) && m.seats[seat].first == m.filled }
 	turn := int(m.service.config.Self[0])
 	for _, suits := range []func(int) bool{best, alive} {
@@ -177,6 +186,9 @@ func (m *mirror) cancelReports() {
 func (m *mirror) report(sentAt mono.Time, seat int) {
 	c, q := &m.seats[seat], report{channel: m.channel}
 	if c.call != nil {
+		if c.answers(sentAt) {
+			m.wake(c.sentAt.Add(c.trip + answerSlack))
+		}
 		return
 	}
 	if seat == m.source {
@@ -187,9 +199,11 @@ func (m *mirror) report(sentAt mono.Time, seat int) {
 		return
 	}
 	q.started, q.ready, q.heard, q.load = m.started, m.ready(sentAt) && sentAt.Sub(m.wantedAt) < leaveAfter, m.mark, m.service.loadOf(sentAt, m.server)
+	c.sentAt = sentAt
+	m.wake(sentAt.Add(c.trip + answerSlack))
 	c.call = m.service.call(sentAt, c.Keeper, q.append(), func(now mono.Time, answer []byte) {
 		o := parseOrders(answer)
-		c.call, c.reportAt, m.now = nil, now.Add(reportEvery), now
+		c.call, c.reportAt, c.trip, m.now = nil, now.Add(reportEvery), now.Sub(sentAt), now
 		if m.wake(now); o.wanted {
 			m.wantedAt = now
 		}
