@@ -48,7 +48,7 @@ A follower is admitted when its read reaches the end of the log, and the refusal
   The core costs the model of 500 phones 0.09 Mbit/s of mean upload, which is about 0.01 among 5,000.
 - **The packer does not wait for the carrier's pool** while most members follow. With the core, the pool held messages for up to 0.4 s in one second of four. This alone took the p99 from 582 to 327 ms.
 
-## What did not shorten a follower's wait
+## What shortens a follower's wait?
 
 These ran in a model of `peak-fed.toml` with a tenth of its phones and uplink, for 16 s, with no keeper killed.
 
@@ -58,8 +58,11 @@ These ran in a model of `peak-fed.toml` with a tenth of its phones and uplink, f
 | Parity for a failure of 0.05% in place of 0.4% | 141 | 342 | 39.1 |
 | With the core: as built | 169 | 327 | 29.1 |
 | The packer gathers for 50 ms in place of 100 | 161 | 307 | 30.9 |
+| That, and the other seats forward every deposit at once | 156 | 258 | 31.0 |
 
-Neither was kept. A message goes from its author to the packer, to a mirror and to the follower, with a sync at three of those.
+More parity was not kept. The last row was, with 40 ms, for as long as the fleet has room. The likely cause of its gain: a follower keeps a session only with the seat that it watches, so a send often had to shake hands with the packer first.
+
+A message goes from its author to the packer, to a mirror and to the follower, with a sync at three of those.
 The rival design, stripes from keepers, was not built.
 
 ## Results
@@ -77,9 +80,11 @@ The first run had not settled 120 s after its load, and the second kept every pr
 | A tenth of `peak-fed.toml` | Wait p99, ms | Worst second, ms | A phone's upload, Mbit/s | Its packets a second |
 | --- | --- | --- | --- | --- |
 | Before | 364 | 541 | 1.40 | 247 |
-| Followers | **1,012** | **1,180** | 0.11 | 41 |
+| Followers | 1,012 | 1,180 | 0.11 | 41 |
+| The next seat packs after 0.25 s, and mirrors leave a late seat after 0.15 s | 600 | 803 | 0.11 | 42 |
+| And forwarding at once, with 40 ms | **489** | **623** | 0.12 | 49 |
 
-**That wait is worse.** The scenario kills the packer twice in 30 s. A crew's standby covers within a few round trips, but the next seat and the mirrors each wait 0.7 s for a silent packer. The other seconds have 220 to 540 ms.
+**That p99 is still worse than the mesh's,** since the scenario kills the packer twice in 30 s and a crew's standby covers sooner. Most other seconds have 210 to 270 ms.
 
 With 63 keepers of 70 Mbit/s and 1,000 phones, 57 became mirrors, and no keeper sent over 61 Mbit/s.
 

@@ -34,8 +34,8 @@ type Counter interface {
 	// Census returns the present count, and Count adds a member to it.
 	Census() (epoch uint64, sketch census.Sketch)
 	Count(member wire.Key)
-	// SetFollowed sets [Packer.Followed].
-	SetFollowed(followed bool)
+	// SetFollowed sets [Packer.Followed] and [Packer.Brisk].
+	SetFollowed(followed, brisk bool)
 	// Overhear takes the frame of an ephemeral message.
 	Overhear(now mono.Time, frame []byte)
 }
@@ -99,7 +99,8 @@ func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 		guide.Epoch, guide.Census = o.Census()
 		guide.Core = o.core(followers + len(o.Peers()))
 	}
-	o.SetFollowed(guide != nil && guide.Room && followers > len(o.Peers()))
+	followed := guide != nil && guide.Crowd && followers > len(o.Peers())
+	o.SetFollowed(followed, followed && guide.Room)
 	encoded := guide.Append(nil)
 	o.Desk().NeedReads().SetGuide(now, feed.Guide{Bytes: encoded, Crowd: guide != nil && guide.Crowd})
 	return encoded

@@ -36,7 +36,10 @@ const (
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
 	// Followers have no crew that would cover for a dead packer, and a fleet with room can afford a message that is packed twice.
-	followedIdleFor = 250 * time.Millisecond
+	briskIdleFor = 250 * time.Millisecond
+	// A brisk packer gathers deposits for briskWait. The other seats forward theirs every briskStep, since a follower often has a
+	// session only with the seat that it watches, and a handshake with the packer would take longer.
+	briskWait, briskStep = 40 * time.Millisecond, 10 * time.Millisecond
 	// When an earlier seat comes back, visitors take up to handOver to call it again.
 	handOver = 15 * time.Second
 	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
@@ -55,9 +58,9 @@ type Publisher interface {
 
 // Packer holds the deposits that a keeper is to pack, since the channel has no crew or that is slow. Its zero value holds none.
 type Packer struct {
-	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back,
-	// and the other seats soon cover for it.
-	Followed bool
+	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back.
+	// Brisk is true if the fleet also has room. Bundles then come sooner, and the other seats forward all and soon cover for the packer.
+	Followed, Brisk bool
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit
 	ids      map[wire.ID]bool
@@ -138,6 +141,9 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
 		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
 	}
+	if p.Brisk {
+		p.packAt = min(p.packAt, now.Add(briskStep))
+	}
 	unshared := visit.GoesToOne(messages)
 	for _, b := range messages {
 		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
@@ -166,6 +172,9 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 	if turn.Carries && !p.Followed {
 		wait = longestPackWait
 	}
+	if p.hurries(turn) {
+		wait = briskWait
+	}
 	if p.packAt = now.Add(wait / 4); turn.Syncing {
 		return nil
 	}
@@ -191,6 +200,9 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 	return p.takePassedBy(now, turn)
 }
 
+// hurries is false for a keeper that is late, since all of that costs CPU.
+func (p *Packer) hurries(turn Turn) bool { return p.Brisk && turn.Lag == 0 }
+
 // gather returns the messages of the next bundle, and their IDs. It returns none until the oldest has waited so long.
 func (p *Packer) gather(now mono.Time, turn Turn, wait time.Duration, channel Publisher) (messages []*wire.Bundle, taken map[wire.ID]bool) {
 	taken = map[wire.ID]bool{}
@@ -214,12 +226,12 @@ func (p *Packer) gather(now mono.Time, turn Turn, wait time.Duration, channel Pu
 
 // takePassedBy returns the deposits that the packer lacks and has yet to be sent, as many as one call holds.
 func (p *Packer) takePassedBy(now mono.Time, turn Turn) (messages []*wire.Bundle) {
-	if turn.First || now < p.forwardAt {
+	if turn.First || now < p.forwardAt && !p.hurries(turn) {
 		return nil
 	}
 	bytes := 0
 	for i := range p.unpacked {
-		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && (d.unshared || now < p.handsOverUntil || p.passed(turn, *d)) {
+		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && (d.unshared || p.hurries(turn) || now < p.handsOverUntil || p.passed(turn, *d)) {
 			d.at, d.forwarded, p.forwardAt = now, true, now.Add(forwardEvery)
 			messages, bytes = append(messages, d.Bundle), bytes+len(d.Raw)
 		}
@@ -244,8 +256,8 @@ func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 		return true
 	}
 	wait := idleFor
-	if p.Followed {
-		wait = followedIdleFor
+	if p.Brisk {
+		wait = briskIdleFor
 	}
 	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(wait)
 	return idle || (d.forwarded || turn.First) && p.passed(turn, d)

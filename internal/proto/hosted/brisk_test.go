@@ -1,0 +1,39 @@
+package hosted_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/holdings/holdingstest"
+	"kestrel.example/skein/internal/proto/hosted"
+)
+
+func TestTheSeatsOfAFollowedChannelHurryUnlessTheyAreLate(t *testing.T) {
+	const ms, never = time.Millisecond, time.Hour
+	for _, c := range []struct {
+		turn hosted.Turn
+		// The deposit is forwarded and packed within 30 ms after those times.
+		forwarded, packed time.Duration
+	}{
+		{hosted.Turn{First: true, Carries: true}, never, 40 * ms},
+		{hosted.Turn{First: true, Carries: true, Lag: 100 * ms}, never, 100 * ms},
+		{hosted.Turn{Seat: 1}, 0, 250 * ms},
+		{hosted.Turn{Seat: 2}, 0, 500 * ms},
+		{hosted.Turn{Seat: 1, Lag: 100 * ms}, never, 1050 * ms},
+	} {
+		k := &keeper{Member: holdingstest.New(t), Packer: hosted.Packer{Followed: true, Brisk: true}}
+		k.Add(0, []*wire.Bundle{k.Write()})
+		forwarded, now := never, mono.Time(0)
+		for len(k.packed) == 0 {
+			if now = k.Deadline(); len(k.Tick(now, c.turn, k)) > 0 {
+				forwarded = now.Sub(0)
+			}
+		}
+		near := func(got, want time.Duration) bool { return want <= got && got <= want+30*ms }
+		if !near(forwarded, c.forwarded) || !near(now.Sub(0), c.packed) {
+			t.Errorf("in the turn %+v it is forwarded after %v, and packed after %v", c.turn, forwarded, now.Sub(0))
+		}
+	}
+}
