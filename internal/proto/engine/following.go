@@ -143,7 +143,9 @@ func (v *visited) Large() bool { return v.members >= cmp.Or(v.node.followFrom, l
 
 func (v *visited) CoreSize() int { return cmp.Or(v.node.followFrom, largeChannel) / corePart }
 
-func (v *visited) SetFollowed(followed, brisk bool) { v.packer.Followed, v.packer.Brisk = followed, brisk }
+func (v *visited) SetFollowed(followed, brisk bool) {
+	v.packer.Followed, v.packer.Brisk = followed, brisk
+}
 
 func (v *visited) Census() (uint64, census.Sketch) { return v.election.Census() }
 
