@@ -20,6 +20,8 @@ const (
 	// A large channel reserves crowdCost bytes a second for each follower, however quiet it is. A peak then finds the mirrors in
 	// place, and does not send a crowd into the mesh at once. Few channels peak together, so no channel counts another's reserve.
 	crowdCost = 100 << 10
+	// A short bundle still takes about six packets for each follower, with parity, reports and watches. Those count as bundleCost bytes.
+	bundleCost = 8 << 10
 	// loadMemory is over about how long rates are measured.
 	loadMemory = time.Second
 	// A follower is admitted while the keeper's load stays under admitBelow of its budget, and a frugal one under frugalBelow.
@@ -84,7 +86,7 @@ func (s *Server) reserveFor(followers int) float64 {
 }
 
 func (s *Server) costOfFollower(now mono.Time) float64 {
-	return followerCost * s.growth.Rate(now, loadMemory)
+	return max(followerCost*s.growth.Rate(now, loadMemory), bundleCost*s.growths.Rate(now, beatMemory))
 }
 
 // affords reports whether the keeper's load stays under a share of its budget with one more follower.
