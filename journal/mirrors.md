@@ -65,6 +65,11 @@ More parity was not kept. The last row was, with 40 ms, for as long as the fleet
 A message goes from its author to the packer, to a mirror and to the follower, with a sync at three of those.
 The rival design, stripes from keepers, was not built.
 
+## Should a nearly full mirror refuse a backlog?
+
+A phone's first request to each mirror said that it had others to try, and a mirror over 75% of its budget then refused it ([the patch](patches/mirrors-refuse-choosy-readers.patch)).
+Over 170 s of `peak-asleep.toml`, the line share's p10 / p50 went from 0.39 / 0.59 to 0.38 / 0.61. It was not kept.
+
 ## Results
 
 The first two rows of each scenario share a seed. The builds with mirrors also have [slices](slices.md), and all but the first have the single packer, so not all of the change is theirs.
@@ -75,6 +80,7 @@ The first two rows of each scenario share a seed. The builds with mirrors also h
 | Mirrors, 90 s | 364 | 1.1 | 0.11 / 0.17 | 0.03 | 236 / 266 |
 | Mirrors, and a read beside the look, 300 s, seed 2 | 563 | | 0.24 / 0.50 | 0.08 | 263 / 293 |
 
+The line shares of the first two include the wakes at the end of the run, when all 1,500 sleepers wake at once. No supply could fill so many lines. The third's are only of wakes during the load.
 The first run had not settled 120 s after its load, and the second kept every promise. The third was stopped without settling, so it was not judged.
 
 | A tenth of `peak-fed.toml` | Wait p99, ms | Worst second, ms | A phone's upload, Mbit/s | Its packets a second |

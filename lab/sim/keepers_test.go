@@ -18,6 +18,10 @@ func TestDrawnOwnedSeedsWithMirrors(t *testing.T) {
 	trySeeds(t, Drawing{Size: 1, Owned: true, Mirrors: true, Attached: true, MockCiphers: true}, 101, *seeds/10)
 }
 
+func TestAFollowerThatWaitsAtAGapLinksAndSearches(t *testing.T) {
+	trySeed(t, Drawing{Size: 1, Owned: true, Keepers: true, Mirrors: true, Attached: true, MockCiphers: true}, 72035)
+}
+
 func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 	s, err := scenario.Parse([]byte(`duration = "2m"
 		participants = 30

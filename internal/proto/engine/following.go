@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/mirror"
+	"kestrel.example/skein/internal/proto/progress"
 	"kestrel.example/skein/internal/proto/visit"
 )
 
@@ -35,6 +36,8 @@ type following struct {
 	askPause time.Duration
 	// returnedAt is when it last left the mesh to follow.
 	returnedAt mono.Time
+	// served is true if following brought the member all that it needs when that was last looked at.
+	served bool
 }
 
 // follows reports whether the member is on a visit that need not end.
@@ -49,13 +52,37 @@ func (c *Channel) resumeFollowing(now mono.Time) {
 }
 
 func (c *Channel) followingDeadline() mono.Time {
+	if c.follows() {
+		return c.wokeAt.Add(longestVisit)
+	}
 	if c.askAt == 0 {
 		return mono.Never
 	}
 	return c.askAt
 }
 
+// prolongVisit holds off the end of a follower's visit for as long as it is up to date. One that waits at a gap or for a look
+// links after three quarters of longestVisit, since only neighbours may be able to help.
+func (c *Channel) prolongVisit(now mono.Time) {
+	served := c.follows() && c.visitor.Current() && !c.waitsAtGap(now)
+	if served {
+		_, lacks := c.visitor.HighestLacked()
+		served = !lacks
+	}
+	if (served || c.served) && c.onVisit {
+		c.wokeAt = max(c.wokeAt, now.Add(-longestVisit/4))
+	}
+	if c.served = served; c.follows() && now.Sub(c.wokeAt) >= longestVisit {
+		c.visitor.StopFollowing()
+	}
+}
+
+func (c *Channel) waitsAtGap(now mono.Time) bool {
+	return c.graph.HoldsBack(now.Add(-progress.Stubborn))
+}
+
 func (c *Channel) tickFollowing(now mono.Time) {
+	c.prolongVisit(now)
 	switch {
 	case !c.meshed() || !(*visited)(c).Large() || c.settings.Joining || c.needsMesh():
 		c.askAt = 0
@@ -79,7 +106,7 @@ func (c *Channel) planAsk(now mono.Time) {
 
 // mayFollow reports whether the member's links do nothing that the keepers would not.
 func (c *Channel) mayFollow() bool {
-	return c.meshed() && !c.settings.Joining && c.needs().OnlyStays() && !c.visitor.Stuck()
+	return c.meshed() && !c.settings.Joining && c.needs().OnlyStays() && !c.visitor.Stuck() && !c.waitsAtGap(c.now())
 }
 
 func (c *Channel) returnToFeed(now mono.Time) {

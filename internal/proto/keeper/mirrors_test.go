@@ -243,6 +243,19 @@ func TestTheFollowersOfOneQuietChannelLeaveRoomForThoseOfAnother(t *testing.T) {
 	}
 }
 
+func TestAFollowerStaysOneForAsLongAsItIsAwake(t *testing.T) {
+	w := newWorld(t)
+	w.addSpares(2, 2*followerMbit)
+	members := w.followers(3)
+	for i := range 40 {
+		w.run(14*time.Second + time.Duration(i)*50*time.Millisecond) // around the end of what a visit gets without news
+		members[1].Sync(w.now)
+		if w.reaches(time.Second, members[0].send("now and then"), members...); slices.ContainsFunc(members, member.linked) {
+			t.Fatalf("at %v some members have links", w.now)
+		}
+	}
+}
+
 func TestFollowersFindEachOtherWhenTheFleetDies(t *testing.T) {
 	w := newWorld(t)
 	w.addSpares(3, 2*followerMbit)
