@@ -2,7 +2,8 @@
 """An always-on server, an introducer and three sleeping phones. The introducer is frozen for 60 s, and goes on. The server is never cut off. The phones
 then wake one at a time, give Sync 5 s, and sleep.
 Right (Y6; bd7c819 does so): the server, which has missed nothing, ends those calls. With `control` the introducer stays up.
-With `restart` it is killed, and loses its lists. The server must then allow 40 s for members that it has never met, and end every call that begins 40 s after the first, at which it hears of the return."""
+With `restart` it is killed, and loses its lists. The server must then allow 40 s for members that it has never met, and end every call that begins 40 s after the first, at which it hears of the return.
+With `prompt` the first begins as soon as the introducer is back."""
 import os, signal, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -26,15 +27,18 @@ def case(net):
     sleep(60)
     if "control" not in sys.argv:
         introduce() if restarts else proc.send_signal(signal.SIGCONT)
-    sleep(10)
-    results, due, first = [], [], now()
+    back = now()
+    sleep(0 if "prompt" in sys.argv else 10)
+    results, due, early, first = [], [], [], now()
     for p in phones * (4 if restarts else 3):
         p.ok("POST", "/v1/node/wake")
         began, status = now(), p.call("POST", "/sync?wait=" + ("15" if "long" in sys.argv else "5"))[0]
         results.append((status, p.local.headers.get("Skein-Synced-By"), round(now() - began, 1)))
         if began - first >= 40 if restarts else len(results) > 3:
             due.append(results[-1])
+        if restarts and now() - back < 40:
+            early.append(results[-1])
         p.ok("POST", "/v1/node/sleep"), sleep(2)
-    return len(due) >= 4 and all(r[:2] == (204, "neighbours") for r in due), f"status, basis and seconds of the syncs: {results}"
+    return len(due) >= 4 and not any(r[1] == "neighbours" for r in early) and all(r[:2] == (204, "neighbours") for r in due), f"status, basis and seconds of the syncs: {results}"
 
 launch(case)
