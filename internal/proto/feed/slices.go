@@ -139,7 +139,7 @@ func (r *Reader) tickSlices(now mono.Time) {
 		r.endSlices()
 		return
 	}
-	if r.handOver(); r.standsFirst() && !r.Verifying() && r.repairs == 0 {
+	if r.handOver(now); r.standsFirst() && !r.Verifying() && r.repairs == 0 {
 		r.promote(now)
 		return
 	}
@@ -179,7 +179,7 @@ func (r *Reader) standsFirst() bool {
 func (r *Reader) promote(now mono.Time) {
 	s := r.slices[0]
 	d := s.read
-	r.queueBatches(s)
+	r.queueBatches(now, s)
 	d.slice, s.read, d.holder.slices = nil, nil, d.holder.slices-1
 	r.endSlices()
 	r.read, d.holder.asked = d, map[wire.ID]bool{}
@@ -187,8 +187,9 @@ func (r *Reader) promote(now mono.Time) {
 	r.takeNext()
 }
 
-func (r *Reader) queueBatches(s *slice) {
+func (r *Reader) queueBatches(now mono.Time, s *slice) {
 	for _, b := range s.batches {
+		b.at = now // it has waited for other slices, not for the CPU
 		r.queue, r.handed = append(r.queue, b), max(r.handed, b.reached)
 	}
 	r.config.Intake.ahead -= s.bytes
@@ -198,13 +199,13 @@ func (r *Reader) queueBatches(s *slice) {
 
 // handOver queues the batches of the first slice, and of those after it once it is whole. While the member parks what it
 // takes, it gets only a repair.
-func (r *Reader) handOver() {
+func (r *Reader) handOver(now mono.Time) {
 	for len(r.slices) > 0 {
 		s := r.slices[0]
 		if r.repairs > 0 && s.through > r.handed || r.standsFirst() {
 			break
 		}
-		if r.queueBatches(s); !s.whole {
+		if r.queueBatches(now, s); !s.whole {
 			break
 		}
 		r.slices = r.slices[1:]
@@ -321,16 +322,28 @@ func (r *Reader) horizon() uint64 {
 	return height
 }
 
-// cutSlice appends a slice. The last ones are short, so that all holders end together.
+// cutSlice appends a slice, and returns the one to ask for next. Once a slice for each holder covers the rest, it cuts all of those,
+// so that the holders end together. The last goes first, since it follows the log while the others come.
 func (r *Reader) cutSlice(span uint64, holders int) *slice {
-	left := r.horizon() - min(r.cut, r.horizon())
-	span = min(span, max(left/uint64(holders*slicesEach), span/spanGrowth, leastSpan))
-	s := &slice{above: r.cut, through: min(r.cut+span, r.horizon())}
-	if left == 0 {
-		s.through, r.complete = wire.MaxHeight, true
+	add := func(through uint64) *slice {
+		s := &slice{above: r.cut, through: through}
+		r.slices, r.cut = append(r.slices, s), through
+		return s
 	}
-	r.slices, r.cut = append(r.slices, s), s.through
-	return s
+	end := max(r.horizon(), r.cut)
+	if end-r.cut > span*uint64(holders) {
+		return add(r.cut + span)
+	}
+	span = max((end-r.cut)/uint64(holders), span/2, leastSpan)
+	for r.cut+span/2 < end {
+		add(min(r.cut+span, end))
+	}
+	r.complete = true
+	last := add(wire.MaxHeight)
+	if r.slices[0].read == nil && !r.slices[0].whole { // a read from the member's position is the most urgent
+		return r.slices[0]
+	}
+	return last
 }
 
 func (r *Reader) sliceTime() time.Duration {

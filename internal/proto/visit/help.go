@@ -17,8 +17,8 @@ import (
 // up offers what it has so far, so the supply grows with the demand.
 
 const (
-	// worthOffering is by how many bytes the log must grow before the member offers, and again after each offer in vain.
-	worthOffering = 512 << 10
+	// The log must grow by worthOffering bytes before the member offers, and by worthRepeating after each offer in vain.
+	worthOffering, worthRepeating = 128 << 10, 512 << 10
 	// A visitor that was introduced gets offerGap to begin its read. It may not need to. But after usualUnreached in a row the
 	// member is probably hard to reach, and the gap doubles with each further one, up to maxUnreached.
 	offerGap, usualUnreached, maxUnreached = 500 * time.Millisecond, 3, 9
@@ -49,8 +49,8 @@ type helping struct {
 	offer     *session.Call
 	offerSeat int
 	offerAt   mono.Time
-	// idleBytes is the size of the log at the last wake, or offer in vain.
-	idleBytes int64
+	// idleBytes is the size of the log at the last wake, or offer in vain. It must grow by worth from there.
+	idleBytes, worth int64
 	// needed is true if the member has itself found a keeper busy since then.
 	needed bool
 	// unreached counts the introductions since the last read.
@@ -64,7 +64,7 @@ type helping struct {
 
 func (v *Visitor) stopHelping() {
 	v.Sessions.Cancel(v.offer)
-	v.helping = helping{offerSeat: int(v.Self[1]) % fleet.Seats, idleBytes: v.member.Bytes(), informed: v.informed, look: v.look, lookAt: v.lookAt}
+	v.helping = helping{offerSeat: int(v.Self[1]) % fleet.Seats, idleBytes: v.member.Bytes(), worth: worthOffering, informed: v.informed, look: v.look, lookAt: v.lookAt}
 }
 
 func (v *Visitor) tickHelp(now mono.Time) {
@@ -82,7 +82,7 @@ func (v *Visitor) tickHelp(now mono.Time) {
 		return
 	}
 	bytes := v.member.Bytes()
-	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < worthOffering && (!v.needed || len(v.rounds) > 0) {
+	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < v.worth && (!v.needed || len(v.rounds) > 0) {
 		return
 	}
 	if now < v.offerAt {
@@ -138,6 +138,7 @@ func (v *Visitor) meet(now mono.Time, visitors []fleet.Keeper, behind bool) {
 		v.offer = nil
 	default:
 		v.stopHelping()
+		v.worth = worthRepeating
 	}
 }
 
