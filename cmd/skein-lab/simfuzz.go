@@ -35,13 +35,14 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
 	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
 	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
+	helpers := flags.Bool("helpers", false, "add keepers with too little uplink for what sleepers miss, so that phones serve each other")
 	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
 	mirrors := flags.Bool("mirrors", false, "add a larger fleet with thin uplinks, whose mirrors die and lie (default: to every eighth seed of a range)")
 	tunnels := flags.Bool("tunnels", false, "block UDP at some phones, whose packets then go through a modelled tunnel")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, Tunnels: *tunnels, Mirrors: *mirrors, MockCiphers: *mockCiphers}
+	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Helpers: *helpers, Owned: *owned, Tunnels: *tunnels, Mirrors: *mirrors, MockCiphers: *mockCiphers}
 	if *attached {
 		draw.Owned, draw.Keepers, draw.Attached = true, true, true
 	}
@@ -94,6 +95,9 @@ func replayFlags(draw sim.Drawing) string {
 	}
 	if draw.NoRetries {
 		flags += " --no-retries"
+	}
+	if draw.Helpers {
+		flags += " --helpers"
 	}
 	if draw.Brief {
 		flags += " --brief"
