@@ -14,7 +14,7 @@ import (
 
 // A member that has much history offers it to others, by a call that one keeper answers once a visitor needs help. It offers
 // again whenever it serves nobody, so the load follows the capacity with no accounts at the keeper. A member that is still catching
-// up offers what it has so far, so the supply grows with the demand.
+// up from busy keepers offers what it has so far, so the supply grows with the demand.
 
 const (
 	// The log must grow by worthOffering bytes before the member offers, and by worthRepeating after each offer in vain.
@@ -81,8 +81,9 @@ func (v *Visitor) tickHelp(now mono.Time) {
 	if v.offer != nil {
 		return
 	}
-	bytes := v.member.Bytes()
-	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < v.worth && (!v.needed || len(v.rounds) > 0) {
+	bytes, behind := v.member.Bytes(), v.isBehind(now)
+	v.idleBytes = min(v.idleBytes, bytes)
+	if grown := bytes-v.idleBytes >= v.worth; !grown && (behind || !v.needed) || behind && !v.needed {
 		return
 	}
 	if now < v.offerAt {
@@ -95,12 +96,16 @@ func (v *Visitor) tickHelp(now mono.Time) {
 		return
 	}
 	t, top := traits(flag(spare.Public))*public|traits(flag(spare.Relays))*relays, uint64(0)
-	if len(v.rounds) > 0 || v.reader.Lag(now) >= feed.CatchUpLag {
+	if behind {
 		top = max(v.member.Top(), 1)
 	}
 	v.offer = v.ask(now, v.offerSeat, kindOffer, binary.AppendUvarint([]byte{byte(t)}, top), func(now mono.Time, _ standing, rest *wire.Reader) {
-		v.meet(now, readParties(rest), top > 0)
+		v.meet(now, readParties(rest), behind)
 	})
+}
+
+func (v *Visitor) isBehind(now mono.Time) bool {
+	return len(v.rounds) > 0 || v.reader.Lag(now) >= feed.CatchUpLag
 }
 
 // tickServing reports whether the member is sending a backlog.
@@ -162,7 +167,7 @@ func Help(now mono.Time, find func(wire.ChannelID) *Visitor, request session.Req
 		request.Answer(helper{v}.Busy(request))
 		return
 	}
-	q.Once = q.Once || v.reader.Secondhand() || v.reader.Lag(now) >= feed.CatchUpLag || len(v.rounds) > 0 // only a live member is followed
+	q.Once = q.Once || v.reader.Secondhand() || v.isBehind(now) // only a live member is followed
 	v.server.Serve(now, request, &q)
 	v.tickBy(now.Add(helpCheck))
 	v.Touch()
