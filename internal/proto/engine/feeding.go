@@ -158,6 +158,12 @@ func (c *Channel) setPatient(now mono.Time, patient bool) {
 	}
 }
 
+// stopFeeding turns a member that has lost its keepers to its neighbours.
+func (c *Channel) stopFeeding() {
+	c.setPatient(c.now(), false)
+	c.setFed(false)
+}
+
 func (c *Channel) setFed(fed bool) {
 	if fed == c.fed {
 		return

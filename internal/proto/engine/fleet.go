@@ -51,6 +51,7 @@ func (c *Channel) loadFleet() {
 
 func (s *services) DropFleet() {
 	s.visitor.Sleep(s.Now())
+	(*Channel)(s).stopFeeding()
 	s.layover.Remove()
 	s.visitor, s.herald = nil, visit.Herald{}
 	(*Channel)(s).stay()
