@@ -123,4 +123,4 @@ The trial assumes an uplink that a real phone may not have. The same scenario wi
 | Guarded | 52 / 49% | 14.9 / 47.2 | 19 / 20% |
 
 There it gains nothing, and live members wait longer. My guess was that the guard would be enough. Probably a phone finds its limit only from the traffic of
-its links, and so not from what it sends to visitors. **The patch is therefore not applied.** A helper should learn its rate from the transfers that it serves.
+its links, and so not from what it sends to visitors. **The patch is therefore not applied.** A helper should learn its rate from the transfers that it serves. [It now does](phones-serve.md).

@@ -242,15 +242,18 @@ func (v *Visitor) seekHelpers(now mono.Time, count int) {
 	if r.referee = (r.referee + 1) % fleet.Seats; r.askAt == 0 && r.referee == r.seenBy {
 		r.referee = (r.referee + 1) % fleet.Seats
 	}
-	seat := r.referee
-	q := referRequest{min(count, maxHelpers), r.symmetric || v.member.Spare().Symmetric, v.reader.Cut(), uint64(v.reader.Helpers()), r.seenAs}
+	seat, spare := r.referee, v.member.Spare()
+	if r.askAt == 0 && !r.seenAs.IsValid() && !spare.Relays && !spare.Public && !spare.Symmetric {
+		count = 0 // the first answer only tells the member an address for the next keeper to compare
+	}
+	q := referRequest{min(count, maxHelpers), r.symmetric || spare.Symmetric, v.reader.Cut(), uint64(v.reader.Helpers()), r.seenAs}
 	r.askAt = now.Add(referGap)
 	r.call = v.ask(now, seat, kindRefer, q.append(nil), func(now mono.Time, _ standing, rest *wire.Reader) {
 		helpers, top := readParties(rest), optional(rest)
 		if r.call = nil; rest.Len() > 0 {
 			r.noteSeen(seat, rest.Addr())
 		}
-		if len(helpers) > 0 {
+		if len(helpers) > 0 || count == 0 {
 			r.askAt = now
 		}
 		for _, helper := range helpers {

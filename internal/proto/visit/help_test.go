@@ -95,7 +95,7 @@ func TestAHelperAnswersOnlyThoseThatWereIntroduced(t *testing.T) {
 	}
 }
 
-func TestABusyKeeperServesFirstThoseThatWaitInSync(t *testing.T) {
+func TestAVisitorThatWaitsInSyncAsksBusyKeepersAgainSooner(t *testing.T) {
 	w := newWorld(t, 1)
 	w.rush(0, 4*trip)
 	waits, idles := w.phone(), w.phone()

@@ -256,7 +256,7 @@ func (d *Desk) refer(now mono.Time, request session.Request, r *wire.Reader) {
 		}
 	}
 	pleas := &d.pleas[2*q.has+uint64(flag(!p.symmetric))]
-	if len(offers) > 0 || now >= d.offeredUntil || len(*pleas) >= maxOffers/traitKinds {
+	if len(offers) > 0 || q.count == 0 || now >= d.offeredUntil || len(*pleas) >= maxOffers/traitKinds {
 		d.introduce(request, offers)
 		return
 	}
