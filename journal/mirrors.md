@@ -92,6 +92,8 @@ The first run had not settled 120 s after its load, and the second kept every pr
 
 **That p99 is still worse than the mesh's,** since the scenario kills the packer twice in 30 s and a crew's standby covers sooner. Most other seconds have 210 to 270 ms.
 
+When all 21 keepers died for 14 s in that model, the followers had formed a mesh within 3 s. The worst second had a p99 of 4.0 s, and that of the fleet's return 2.2 s.
+
 With 63 keepers of 70 Mbit/s and 1,000 phones, 57 became mirrors, and no keeper sent over 61 Mbit/s.
 
 Real processes agree with the simulator. This run had 130 phones, 70% of them asleep, and 9 keepers of 40 Mbit/s, of which one was killed. All shared two busy cores. Both kept every promise.

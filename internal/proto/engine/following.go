@@ -52,9 +52,6 @@ func (c *Channel) resumeFollowing(now mono.Time) {
 }
 
 func (c *Channel) followingDeadline() mono.Time {
-	if c.follows() {
-		return c.wokeAt.Add(longestVisit)
-	}
 	if c.askAt == 0 {
 		return mono.Never
 	}
@@ -72,9 +69,7 @@ func (c *Channel) prolongVisit(now mono.Time) {
 	if (served || c.served) && c.onVisit {
 		c.wokeAt = max(c.wokeAt, now.Add(-longestVisit/4))
 	}
-	if c.served = served; c.follows() && now.Sub(c.wokeAt) >= longestVisit {
-		c.visitor.StopFollowing()
-	}
+	c.served = served
 }
 
 func (c *Channel) waitsAtGap(now mono.Time) bool {

@@ -177,9 +177,12 @@ func (w *window) Bundle(id wire.ID) *wire.Bundle {
 	if !found {
 		return nil
 	}
-	b, _ := w.codec.Parse(w.channel, w.records[at-w.first].raw) // it has been parsed before
-	if b.ID != id {
-		return b.Find(id).Alone()
+	b, err := w.codec.Parse(w.channel, w.records[at-w.first].raw)
+	if err != nil || b.ID == id {
+		return b
 	}
-	return b
+	if m := b.Find(id); m != nil {
+		return m.Alone()
+	}
+	return nil
 }

@@ -140,9 +140,6 @@ func (v *Visitor) inCore() bool {
 	return v.guide.Core > 0 && bits.LeadingZeros32(lot) >= int(v.guide.Core-1) && !v.reader.Frugal
 }
 
-// StopFollowing is for a member that following has long failed to keep up to date. Follows is then false until a keeper says that there is room.
-func (v *Visitor) StopFollowing() { v.turnedAway = true }
-
 // HasFollowers reports whether other members may be following the keepers with no links.
 func (v *Visitor) HasFollowers() bool { return v.guide != nil && v.guide.Crowd }
 
