@@ -101,8 +101,8 @@ func (r *Reader) failing(h *holder) bool { return r.config.Sessions.Failing(sess
 // wantsOf returns, in ascending order, the lowest IDs that the member lacks and a keeper may have.
 func (r *Reader) wantsOf(h *holder, gaps []wire.ID) []wire.ID {
 	top := topOf(h.heads)
-	if r.read != nil && r.read.holder == h || r.followed == h && r.Interval > 0 {
-		top = wire.MaxHeight // its heads are older than its stream
+	if r.read != nil && r.read.holder == h || r.followed == h {
+		top = wire.MaxHeight // its heads are older than what has come since
 	}
 	ids := slices.DeleteFunc(slices.Concat(gaps, h.heads), func(id wire.ID) bool { return id.Height > top || r.config.Member.Holds(id) })
 	ids = ascending(ids)

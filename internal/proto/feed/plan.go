@@ -53,7 +53,7 @@ func newPlan(log Log, q *Request, start store.Cursor) *plan {
 		switch {
 		case id.Height < q.Floor:
 			low = append(low, id)
-		case !logged || at < start || !p.sends(id):
+		case !logged || at < start || !p.sends(id) || p.skipsRecord(at):
 			passed = append(passed, id)
 		}
 	}
@@ -86,6 +86,16 @@ func skipsMost(log Log, q *Request, start store.Cursor) bool {
 	p := plan{floor: q.Floor, skip: skipList(q)}
 	_, _, ended := log.Scan(start, shortRead, p.sends)
 	return ended
+}
+
+// skipsRecord reports whether the record at a cursor is left out. The reader may have that bundle from a holder that had abridged
+// it, and so still lack one of its messages.
+func (p *plan) skipsRecord(at store.Cursor) (skips bool) {
+	p.log.Scan(at, 1, func(record wire.ID) bool {
+		skips = !p.sends(record)
+		return true
+	})
+	return skips
 }
 
 // withAncestors returns ids and up to count of their ancestors, each after a bundle that cites it. Under its floor a
