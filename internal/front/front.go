@@ -14,6 +14,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/net/consent"
+	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/net/udp"
@@ -184,6 +185,13 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 
 func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
 	packet, ofKeeper := consent.Peek(d.Data), f.group.isKeeper(d.Addr)
+	// A phone whose probes wait for the engine sends more of them, and then tries a tunnel.
+	if answer := fallback.Answer(packet, f.group.key); answer != nil {
+		f.counts.PacketsIn, f.counts.BytesIn = f.counts.PacketsIn+1, f.counts.BytesIn+uint64(len(d.Data))
+		f.consent.In(d.Addr, d.Data)
+		f.send(d.Addr, answer)
+		return
+	}
 	if ofKeeper || !session.ForServer(packet) {
 		f.group.inbox.putDatagram(udp.Datagram{Addr: d.Addr, Data: slices.Clone(d.Data)}, packet, ofKeeper)
 		return

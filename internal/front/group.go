@@ -67,6 +67,7 @@ type Config struct {
 // Group is all the fronts of one keeper.
 type Group struct {
 	config  Config
+	key     wire.Key
 	fronts  []*front
 	inbox   *inbox
 	outbox  *outbox
@@ -82,7 +83,7 @@ type Group struct {
 
 // New returns a group that can take the engine's packets. It reads nothing before Start.
 func New(config Config) *Group {
-	g := &Group{config: config, inbox: newInbox(), outbox: newOutbox(config.Ports[0]), stopping: make(chan struct{})}
+	g := &Group{config: config, key: wire.KeyOf(config.Key), inbox: newInbox(), outbox: newOutbox(config.Ports[0]), stopping: make(chan struct{})}
 	g.handshakes = make(chan func(), session.MaxGreetings)
 	g.SetFleet(new(fleet.List))
 	for _, port := range config.Ports {

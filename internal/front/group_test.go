@@ -167,6 +167,20 @@ func TestAFloodOfLinksNeitherDelaysRequestsNorStarvesHellos(t *testing.T) {
 	})
 }
 
+func TestAProbeOfTheWayIsAnsweredWhileTheEngineIsBusy(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		const probe, answer = 0x71, 0x72
+		b.occupy()
+		for _, key := range [][]byte{keeperKey.Public().(ed25519.PublicKey), make([]byte, 8)} {
+			b.coming <- udp.Datagram{Addr: phoneAddr, Data: slices.Concat([]byte{probe}, []byte("a token!"), key[:8])}
+		}
+		synctest.Wait()
+		if got := kindsOf(b.takeSent()); !slices.Equal(got, []byte{answer}) {
+			t.Errorf("a probe with the keeper's key and one with another got %x", got)
+		}
+	})
+}
+
 func TestAStalePacketIsDroppedUnlessItIsASiblings(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		b.occupy()

@@ -42,9 +42,13 @@ func (t token) probe(servers []Server, send func(netip.AddrPort, []byte)) {
 	}
 }
 
-// probeUDP sends each of the servers a short and a long probe.
+// probeUDP sends each of the servers a short and a long probe, unless it has answered that kind.
 func (w *Way) probeUDP(servers []Server) {
-	w.token.probe(servers, w.node.SendUDP)
+	w.token.probe(servers, func(to netip.AddrPort, probe []byte) {
+		if w.holds(func() bool { return !w.short[to] }) {
+			w.node.SendUDP(to, probe)
+		}
+	})
 	w.wideToken.probe(servers, func(to netip.AddrPort, probe []byte) {
 		if w.holds(func() bool { return !w.wide[to] }) {
 			w.node.SendUDP(to, append(probe, make([]byte, wideProbe-len(probe))...))
