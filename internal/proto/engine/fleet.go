@@ -110,10 +110,13 @@ func (c *Channel) ShowFleet() {
 func (c *Channel) hasKeepers() bool { return c.Fleet() != nil || c.guest.Busy() }
 
 // meetKeepers makes a phone's keepers known to the mesh. An introducer names them too, so with one the phone dials a single
-// keeper, in case they use other introducers.
+// keeper, in case they use other introducers. Of the members that know their channel to be large, about largeChannel do, or one colour.
 func (c *Channel) meetKeepers() {
 	addrs := c.keeperAddrs()
 	if c.group.Reserve(addrs); len(c.Introducers()) > 0 {
+		if c.group.Colour()*c.members >= mesh.Colours*largeChannel {
+			return
+		}
 		addrs = addrs[c.group.Colour()%len(addrs):][:1]
 	}
 	c.group.AddSeeds(c.now(), mesh.Seeds{Members: addrs})
