@@ -1,6 +1,8 @@
 package visit
 
 import (
+	"time"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -41,6 +43,17 @@ func (d *Desk) guide() []byte {
 		return nil
 	}
 	return d.reads.Guide().Bytes
+}
+
+// answerForRoom puts a member of the mesh off while the keeper is short of CPU. Its return would cost a look, a read and a watch,
+// and it would link again if those were slow.
+func (d *Desk) answerForRoom(now mono.Time, request session.Request) fleet.Refusal {
+	const lateMemory = 3 * time.Second
+	if lateAt := d.keeper.Allowance().lateAt; lateAt != 0 && now.Sub(lateAt) < lateMemory {
+		return fleet.Opening
+	}
+	d.answer(request, d.guide())
+	return 0
 }
 
 func (d *Desk) notePresent(request session.Request) {
