@@ -1,7 +1,7 @@
 # What still kept short wakes from adding up with the feed?
 
 After the feed had landed, about one seed in a hundred of `skein-lab fuzz --brief --tunnels` ended with messages that a phone never got. Three pinned seeds of `--brief` passed so narrowly that any change of timing could break them.
-We traced 16 failing seeds, printing each phone's calls, packets and state at the end of each wake. All figures are simulated.
+We traced 17 failing seeds, printing each phone's calls, packets and state at the end of each wake. All figures are simulated.
 
 ## What the traces showed
 
@@ -10,6 +10,7 @@ We traced 16 failing seeds, printing each phone's calls, packets and state at th
 | [Learning that keepers lack a message took seven round trips](bugs/denial-outlasts-every-wake.md) | 58500004, 72000081, 91013994, 94000136, 94000177 | Ask by ID after one read in vain. In a tunnel, pad the hello and send no spares. |
 | [Each read began with a long bundle that the phone had](bugs/read-stops-at-a-long-duplicate.md) | 58500084, 94000256 | Store a position after it |
 | [Each wake borrowed the same page](bugs/parked-loans-come-again.md) | 72000228 | Store the position in the tray |
+| [Beside full keepers, gaps were denied one at a time](bugs/gaps-are-denied-one-a-wake.md). This was found later, and is in none of the figures below. | 94019154 | Ask about all, once one has outlasted a wake |
 | Keepers sent a trickle, and the phone never linked | 56000248 | Link, and store that the keepers do not serve |
 | The fleet had lost the channel or moved away, and each wake found that out again | 50084, 91019992, 93200062, 93300137, 94000047 | Store the same finding, and link at once |
 | Calls and timers ran while the tunnel was opening | All with tunnels | Begin the visit again when it opens, and ask the introducer at once |

@@ -47,3 +47,12 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
 	}
 }
+
+// The quota stays full, so the keepers' waivers cannot take effect, and a phone must search for 39 gaps.
+func TestSeedWithManyGapsBesideFullKeepers(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	if _, err := briefInTunnels.Try(budgeted(t), 94019154); err != nil {
+		t.Error(err)
+	}
+}

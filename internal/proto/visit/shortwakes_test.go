@@ -153,3 +153,20 @@ func TestSilentKeepersAreRememberedOnlyIfANeighbourAnswers(t *testing.T) {
 		t.Error("the next wake would wait for the keepers before it links")
 	}
 }
+
+// The keepers have had no room for Ann's messages, and Bob has parked every second one.
+func TestGapsThatOutlastAWakeAreDeniedTogether(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.sleeper(nil), w.sleeper(nil)
+	chain := ann.chain(40, 10)
+	for i := 1; i < len(chain)-1; i += 2 {
+		give(chain[i:i+1], bob)
+	}
+	for _, k := range w.keepers {
+		k.summons.Unkept = []wire.ID{chain[len(chain)-1].ID}
+	}
+	bob.wake(time.Second)
+	if bob.wake(time.Second); len(bob.visitor.Denied()) < len(bob.Gaps()) {
+		t.Errorf("%d of %d gaps are denied", len(bob.visitor.Denied()), len(bob.Gaps()))
+	}
+}
