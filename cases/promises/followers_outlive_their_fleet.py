@@ -2,7 +2,7 @@
 """A channel of 150 phones has an introducer and seven keepers, and most phones follow those with no links. Three followers write, at 10% loss. A mirror is killed, then a seat,
 and then the whole fleet, which later returns.
 Right (docs/mirrors.md, docs/keepers.md): ephemeral messages pass between followers and the mesh, at most once. Nothing repairs them, so 95% must do. Without keepers, followers' messages reach
-all phones and are confirmed. In the end they are kept too, every log is whole and in order, and phones follow again."""
+all phones and are confirmed. In the end they are kept too, every log is whole and in order, and phones follow again within five minutes, which is their longest pause between two requests for room."""
 import sys
 sys.dont_write_bytecode = True
 from mirrored import *
@@ -45,10 +45,10 @@ def case(net: Net) -> tuple[bool, str]:
         fleet.start(keeper)
     flows("after its return")
     began = now()
-    record.expect(until(most_follow, 90, 2), "the phones do not follow again")
+    record.expect(until(most_follow, 300, 2), "the phones do not follow again")
     note(f"most follow again after {now() - began:.0f} s")
     record.wrong += crashes(net)
     return record.verdict(phones, ", ".join(figures))
 
 
-launch(case, 500)
+launch(case, 700)

@@ -23,6 +23,8 @@ const (
 	manyWatches, watchMemory = 100, 2 * time.Second
 	// A guide's addresses are replaced every membersLife. Each change costs every follower a packet.
 	membersLife = time.Minute
+	// askersLife is for how long a seat counts the members that ask for room. Each asks at least every five minutes.
+	askersLife = 10 * time.Minute
 )
 
 // Counter is a keeper's channel as it counts the members.
@@ -47,6 +49,9 @@ type attendance struct {
 	namedAt       mono.Time
 	// One awake member in 2^halvings is to stay in the mesh.
 	halvings uint8
+	// askers counts the members of the mesh that have asked for room since askersAt.
+	askers   census.Sketch
+	askersAt mono.Time
 }
 
 // Present implements [visit.Audience].
@@ -58,6 +63,18 @@ func (s shelf) Present(visitor fleet.Keeper) {
 	if s.Count(visitor.Key); !slices.Contains(a.latest, visitor.Addr) {
 		a.latest = append(a.latest[max(0, len(a.latest)+1-visit.MaxGuideMembers):], visitor.Addr)
 	}
+}
+
+// AsksForRoom implements [visit.Audience].
+func (s shelf) AsksForRoom(member wire.Key) {
+	s.attendance.noteAsker(s.Now(), census.Of(s.config.ID, member))
+}
+
+func (a *attendance) noteAsker(now mono.Time, asker census.Sketch) {
+	if now.Sub(a.askersAt) > askersLife {
+		a.askers, a.askersAt = census.Sketch{}, now
+	}
+	a.askers = a.askers.Merge(asker)
 }
 
 // PassOn sends the frame of an ephemeral message to the followers, if the channel is one whose followers do not link.
@@ -97,7 +114,8 @@ func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 	if guide != nil && o.Large() {
 		guide.Crowd, guide.Members = true, o.someMembers(now)
 		guide.Epoch, guide.Census = o.Census()
-		guide.Core = o.core(followers + len(o.Peers()))
+		a, size := &o.attendance, o.CoreSize()
+		guide.Core = a.core(a.awake(now, followers, len(o.Peers()), size), size)
 	}
 	followed := guide != nil && guide.Crowd && followers > len(o.Peers())
 	o.SetFollowed(followed, followed && guide.Room)
@@ -106,9 +124,22 @@ func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 	return encoded
 }
 
+// awake estimates how many members are. A seat has links to only a few of the mesh, so it infers the core from the share that follows.
+// While nobody follows, only the requests for room show a mesh that is too large. Those may have come from members that have since
+// fallen asleep, so they count for no more than it takes to let half follow.
+func (a *attendance) awake(now mono.Time, followers, neighbours, coreSize int) int {
+	meshed := neighbours
+	if a.halvings > 0 {
+		meshed = max(meshed, followers/(1<<a.halvings-1))
+	}
+	if now.Sub(a.askersAt) > askersLife {
+		return followers + meshed
+	}
+	return max(followers+meshed, min(2*a.askers.Members(), 3*coreSize)) // each request goes to one seat
+}
+
 // core returns that of a guide, given about how many members are awake. It changes only once that has clearly halved or doubled.
-func (o origin) core(awake int) uint8 {
-	a, size := &o.attendance, o.CoreSize()
+func (a *attendance) core(awake, size int) uint8 {
 	if size == 0 {
 		return 0
 	}

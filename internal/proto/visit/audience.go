@@ -16,6 +16,8 @@ import (
 type Audience interface {
 	// Present takes a caller that is staying awake, so that the channel's size includes those with no links.
 	Present(visitor fleet.Keeper)
+	// AsksForRoom takes a member of the mesh that would follow.
+	AsksForRoom(member wire.Key)
 	// Overhear takes the frame of an ephemeral message.
 	Overhear(now mono.Time, frame []byte)
 }
@@ -51,6 +53,9 @@ func (d *Desk) answerForRoom(now mono.Time, request session.Request) fleet.Refus
 	const lateMemory = 3 * time.Second
 	if lateAt := d.keeper.Allowance().lateAt; lateAt != 0 && now.Sub(lateAt) < lateMemory {
 		return fleet.Opening
+	}
+	if d.audience != nil {
+		d.audience.AsksForRoom(request.From())
 	}
 	d.answer(request, d.guide())
 	return 0
