@@ -51,3 +51,35 @@ Sending worked: a message was confirmed within 2 s at p99 however far behind its
 Since run 1, phones [serve each other](phones-serve.md) at the rate that they can spare, keepers use 85% of their uplink and [admit followers](mirrors.md), and [joins are cheaper](cost-of-joining.md).
 Each of those was tried with at most 3,000 phones, simulated, or a few hundred real ones. The storms of run 1 needed 57,000 phones on each keeper, which one machine cannot hold.
 **Does the same run hold now, and if not, which of its four failures is left?** It needs the same 35 machines.
+
+## Run 2: the seventh nearly held
+
+The build was af198ede with three further changes for joins, which followed it within minutes. The method and the faults were those of run 1, on other machines, and each outside fault came 8 s later. The run took 58 core-hours.
+
+**Of 271.5 million pairs, 7,619 had not arrived at the deadline. All were one phone's.** One push was not made. Nothing was duplicated, reordered, falsely confirmed, falsely synced or wrongly called missing,
+and every message was confirmed and kept. No phone crashed. So the run still broke two promises, and it missed all its targets for waits.
+
+| | Run 1 | Run 2 | Target |
+| --- | --- | --- | --- |
+| Pairs that had not arrived | 102,795,625 | **7,619** | 0 |
+| Busy channel: wait, p50 / p99, ms | 592 / endless | 269 / **2,802** | p99 of 400 |
+| Its confirmation of a send that woke its author, p99, ms | 1,966 | **1,843** | 1,000 |
+| Its share of the line in a long catch-up, p50 / p10 | 0.0006 / 0 | **0.39** / 0.13 | p50 of 0.4 |
+| Its wasted share of bytes | 0.12 | 0.16 | |
+| Smallest channels: wait p99, ms | 11,305 | **11,534** | 600 |
+| Their confirmation, wake and push, p99, ms | 1,827; 6,226; 2,810 | **1,049; 1,323; 2,093** | 1,000; 1,200; 1,000 |
+| A keeper's mean egress, Mbit/s | 214 | 439 | |
+| CPU seconds for a million deliveries | 382 | 189 | |
+| Median and worst machine busy | 61 and 82% | 61 and 73% | |
+
+These runs do not say what each change gained by itself. The files of those changes have that, at smaller sizes.
+
+- **Supply kept up for five minutes.** The median wait of the phones that no fault hit was about 250 ms in most seconds that we sampled, to the end.
+- **The first 40 s were the worst,** with a p99 of 5 to 40 s in the seconds that we sampled. Nine in ten phones had just fallen asleep, and the stream began at once. One keeper's machine lost 30% of its CPU time to other tenants then,
+  and that keeper sent a fraction of what the others did. Later seconds had a p99 of 0.3 to 4 s.
+- **Joins ended after 70 s, and not 110.** They still sent each keeper 100,000 to 130,000 packets a second for 55 s, or about 350 packets a phone to the three together.
+- **The waking of all sleepers is still a storm.** It drained, but took 150 s of the 180 allowed. Each keeper took in up to 200,000 packets a second, and sent only 60 to 120 Mbit/s meanwhile.
+- **The one phone** woke at the storm's height, 30 s after the load. It was still catching up, from the mesh, when the run ended 150 s later. So it was slow and not stuck, but we have not traced why it was so much slower than all others.
+- **The push** was for a message that was kept at about the time of the power loss. We did not trace it.
+
+The seventh is not shown to hold, so the whole was not started. Judging the records took 51 s, on the machines that wrote them.
