@@ -79,7 +79,7 @@ These runs do not say what each change gained by itself. The files of those chan
   and that keeper sent a fraction of what the others did. Later seconds had a p99 of 0.3 to 4 s.
 - **Joins ended after 70 s, and not 110.** They still sent each keeper 100,000 to 130,000 packets a second for 55 s, or about 350 packets a phone to the three together.
 - **The waking of all sleepers is still a storm.** It drained, but took 150 s of the 180 allowed. Each keeper took in up to 200,000 packets a second, and sent only 60 to 120 Mbit/s meanwhile.
-- **The one phone** woke at the storm's height, 30 s after the load. It was still catching up, from the mesh, when the run ended 150 s later. So it was slow and not stuck, but we have not traced why it was so much slower than all others.
+- **The one phone** woke at the storm's height, 30 s after the load. Its app was still getting messages 2 s before the run ended. So it was slow and not stuck, but we have not traced why it was so much slower than all others.
 - **The push** was for a message that was kept at about the time of the power loss. We did not trace it.
 
 The seventh is not shown to hold, so the whole was not started. Judging the records took 51 s, on the machines that wrote them.
