@@ -72,16 +72,17 @@ Over 170 s of `peak-asleep.toml`, the line share's p10 / p50 went from 0.39 / 0.
 
 ## Results
 
-The first two rows of each scenario share a seed. The builds with mirrors also have [slices](slices.md), and all but the first have the single packer, so not all of the change is theirs.
+All runs have seed 1 unless stated. The builds with mirrors also have [slices](slices.md), and all but the first have the single packer, so not all of the change is theirs.
 
 | `peak-asleep.toml`, warm-up 30 s | Wait p99, ms | A look's median, s | Line share p10 / p50 | A phone's upload, Mbit/s | Small channels: confirm / wake p99, ms |
 | --- | --- | --- | --- | --- | --- |
 | Before, 90 s | 2,990 | 8.4 | 0.04 / 0.06 | 0.45 | 218 / 261 |
 | Mirrors, 90 s | 364 | 1.1 | 0.11 / 0.17 | 0.03 | 236 / 266 |
+| The last build, with phones that serve, 90 s | 289 | | 0.39 / 0.49 | 0.05 | 230 / 303 |
 | Mirrors, and a read beside the look, 300 s, seed 2 | 563 | | 0.24 / 0.50 | 0.08 | 263 / 293 |
 
-The line shares of the first two include the wakes at the end of the run, when all 1,500 sleepers wake at once. No supply could fill so many lines. The third's are only of wakes during the load.
-The first run had not settled 120 s after its load, and the second kept every promise. The third was stopped without settling, so it was not judged.
+The line shares of the runs of 90 s include the wakes at the end of the run, when all 1,500 sleepers wake at once. No supply could fill so many lines. Those of the run of 300 s are only of wakes during the load.
+The first run had not settled 120 s after its load, and the next two kept every promise. The last was stopped without settling, so it was not judged.
 
 | A tenth of `peak-fed.toml` | Wait p99, ms | Worst second, ms | A phone's upload, Mbit/s | Its packets a second |
 | --- | --- | --- | --- | --- |

@@ -22,6 +22,10 @@ func TestAFollowerThatWaitsAtAGapLinksAndSearches(t *testing.T) {
 	trySeed(t, Drawing{Size: 1, Owned: true, Keepers: true, Mirrors: true, Attached: true, MockCiphers: true}, 72035)
 }
 
+func TestAFollowerGetsTheJoinsOfThoseWhoHaveNotWritten(t *testing.T) {
+	trySeed(t, Drawing{Size: 1, Owned: true, Keepers: true, Mirrors: true, Attached: true, MockCiphers: true}, 92058)
+}
+
 func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
 	s, err := scenario.Parse([]byte(`duration = "2m"
 		participants = 30

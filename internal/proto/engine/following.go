@@ -25,6 +25,8 @@ const (
 	secondAsk, rarestAsk = 10 * time.Second, 5 * time.Minute
 	// The mesh keeps a core of one corePart-th of the size from which members follow, which is 16.
 	corePart = 6
+	// A follower that lacks joins links for them after joinsWait, and a random part of joinsWaitEach for each member.
+	joinsWait, joinsWaitEach = time.Minute, 100 * time.Millisecond
 	// An uplink that has proved to carry under weakUplink bytes a second is too weak to relay a busy channel.
 	weakUplink = 250e3
 )
@@ -38,6 +40,9 @@ type following struct {
 	returnedAt mono.Time
 	// served is true if following brought the member all that it needs when that was last looked at.
 	served bool
+	// The last guide counted so many joins. A member that has fewer links for them at joinsAt, which is otherwise 0.
+	joins   uint64
+	joinsAt mono.Time
 }
 
 // follows reports whether the member is on a visit that need not end.
@@ -61,7 +66,7 @@ func (c *Channel) followingDeadline() mono.Time {
 // prolongVisit holds off the end of a follower's visit for as long as it is up to date. One that waits at a gap or for a look
 // links after three quarters of longestVisit, since only neighbours may be able to help.
 func (c *Channel) prolongVisit(now mono.Time) {
-	served := c.follows() && c.visitor.Current() && !c.waitsAtGap(now)
+	served := c.follows() && c.visitor.Current() && !c.waitsAtGap(now) && !c.linksForJoins(now)
 	if served {
 		_, lacks := c.visitor.HighestLacked()
 		served = !lacks
@@ -70,6 +75,21 @@ func (c *Channel) prolongVisit(now mono.Time) {
 		c.wokeAt = max(c.wokeAt, now.Add(-longestVisit/4))
 	}
 	c.served = served
+}
+
+// linksForJoins reports whether it is a follower's turn to bring its list of members up to date.
+func (c *Channel) linksForJoins(now mono.Time) bool {
+	if !c.lacksJoins() {
+		c.joinsAt = 0
+	} else if c.joinsAt == 0 {
+		c.joinsAt = now.Add(joinsWait + time.Duration(c.node.rand.Int64N(int64(c.members)*int64(joinsWaitEach))))
+	}
+	return c.joinsAt != 0 && now >= c.joinsAt
+}
+
+func (c *Channel) lacksJoins() bool {
+	roles := c.owned.Roles()
+	return roles != nil && uint64(roles.Joins()) < c.joins
 }
 
 func (c *Channel) waitsAtGap(now mono.Time) bool {
@@ -101,12 +121,15 @@ func (c *Channel) planAsk(now mono.Time) {
 
 // mayFollow reports whether the member's links do nothing that the keepers would not.
 func (c *Channel) mayFollow() bool {
+	if _, full := c.owned.Status(); c.lacksJoins() && !full {
+		return false
+	}
 	return c.meshed() && !c.settings.Joining && c.needs().OnlyStays() && !c.visitor.Stuck() && !c.waitsAtGap(c.now())
 }
 
 func (c *Channel) returnToFeed(now mono.Time) {
 	if c.mayFollow() {
-		c.returnedAt = now
+		c.returnedAt, c.joinsAt = now, 0
 		c.unlink(now)
 	}
 }
@@ -123,6 +146,7 @@ func (v *visited) Guided(now mono.Time, guide *visit.Guide) {
 		return
 	}
 	c := (*Channel)(v)
+	c.joins = guide.Joins
 	c.election.HearCensus(now, guide.Epoch, guide.Census)
 	if c.followElection(); len(c.Introducers()) == 0 && c.onVisit {
 		c.group.AddSeeds(now, mesh.Seeds{Members: guide.Members})

@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/feed"
+	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/visit"
 )
 
@@ -29,6 +30,8 @@ const (
 	silentAfter, restFor = 1500 * time.Millisecond, 10 * time.Second
 	// From sparingMirrors, phones do not read from the seat that packs, whose uplink then goes to the mirrors.
 	sparingMirrors = 3
+	// A guide's count of joins changes at most every joinsLife, since each change is sent to every follower.
+	joinsLife = 10 * time.Second
 	// A new mirror starts with up to startBytes of history, and no more than the seat can send in startTime.
 	startBytes, startTime = 64 << 20, 4 * time.Second
 )
@@ -50,6 +53,8 @@ type Origin interface {
 	Erasing() bool
 	// Redacted returns the last posts that it has begun to erase since the keeper started, and the count of all.
 	Redacted() (last []wire.PostID, count uint64)
+	// Roles returns the meaning of its records, or nil if it has no owner.
+	Roles() *policy.State
 	// Reads returns the server of its feed, which may be nil.
 	Reads() *feed.Server
 	// Guide completes a guide and has the readers told of it. It takes nil if there is none, and returns the encoding.
@@ -75,6 +80,9 @@ type roster struct {
 	peak   float64
 	peakAt mono.Time
 	guide  []byte
+	// joins is that of the guide. It is next counted at joinsAt.
+	joins   uint64
+	joinsAt mono.Time
 }
 
 type post struct {
@@ -215,7 +223,10 @@ func (r *roster) invite(now mono.Time, keeper fleet.Keeper, link wire.Secret, bu
 // makeGuide returns nil for a small channel with no mirrors, whose readers need none.
 func (r *roster) makeGuide(now mono.Time, origin Origin, room bool) *visit.Guide {
 	list, mirrors := r.service.config.List(), 0
-	guide := &visit.Guide{List: list.Number, Room: room && origin.Large()}
+	if roles := origin.Roles(); roles != nil && now >= r.joinsAt {
+		r.joins, r.joinsAt = uint64(roles.Joins()), now.Add(joinsLife)
+	}
+	guide := &visit.Guide{List: list.Number, Joins: r.joins, Room: room && origin.Large()}
 	for i, k := range list.Keepers {
 		if p := r.posts[k.Key]; p != nil && p.ready && now.Sub(p.heardAt) < silentAfter {
 			guide.Servers.Add(i)

@@ -17,7 +17,7 @@ const MaxGuideMembers = 8
 // Guide is what the readers of a large or much read channel are told of it. It holds only hints: a wrong one costs time.
 // A reader ignores fields that follow those that it knows.
 //
-//	list's number | flags | length, servers | census epoch | sketch[16] | count, addresses | core
+//	list's number | flags | length, servers | census epoch | sketch[16] | count, addresses | core | joins
 type Guide struct {
 	// Servers holds the keepers to read from, by their places in the list with the number List.
 	List    uint64
@@ -30,6 +30,8 @@ type Guide struct {
 	Members []netip.AddrPort
 	// Core, unless 0, says that one member in 2^(Core-1) is to link all the same. The followers then find a mesh if the keepers die.
 	Core uint8
+	// Joins is how many the seat has in an owned channel. Only links bring a member the joins of those who have not written.
+	Joins uint64
 }
 
 const guideCrowd, guideRoom = 1, 2
@@ -64,7 +66,7 @@ func (g *Guide) Append(b []byte) []byte {
 	for _, addr := range g.Members {
 		b = wire.AppendAddr(b, addr)
 	}
-	return append(b, g.Core)
+	return binary.AppendUvarint(append(b, g.Core), g.Joins)
 }
 
 // ParseGuide returns nil for no bytes, and for malformed ones.
@@ -76,7 +78,7 @@ func ParseGuide(raw []byte) *Guide {
 	for range r.Count(MaxGuideMembers) {
 		g.Members = append(g.Members, r.Addr())
 	}
-	if g.Core = r.Byte(); r.Err() != nil {
+	if g.Core, g.Joins = r.Byte(), r.Uvarint(); r.Err() != nil {
 		return nil
 	}
 	return g
