@@ -90,7 +90,7 @@ That is dear for small bundles: 2 KB every 20 ms costs 2.8. Parity over a slidin
 
 ## On real processes
 
-`bench/catch_up.py` has three phones in turn catch up 180,000 messages on 30 Mbit/s, at 90 ms and 15% loss each way. The two builds ran one after the other, not alternately, on three cores of a busy machine.
+`bench/catch_up.py`, which `bench/cmd/behind` has since replaced, had three phones in turn catch up 180,000 messages on 30 Mbit/s, at 90 ms and 15% loss each way. The two builds ran one after the other, not alternately, on three cores of a busy machine.
 
 | Build | Time, s | Share of the line | MB received for 35.5 | Peak memory, MB |
 | --- | --- | --- | --- | --- |
