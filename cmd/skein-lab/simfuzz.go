@@ -34,6 +34,7 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
 	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
 	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
+	previews := flags.Bool("previews", false, "draw --keepers, and apps that preview and skip ahead (default: in every other seed that gets keepers by default)")
 	tunnels := flags.Bool("tunnels", false, "block UDP at some phones, whose packets then go through a modelled tunnel")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
@@ -41,6 +42,9 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Owned: *owned, Tunnels: *tunnels, MockCiphers: *mockCiphers}
 	if *attached {
 		draw.Owned, draw.Keepers, draw.Attached = true, true, true
+	}
+	if draw.Previews = *previews; *previews && !*brief {
+		draw.Keepers = true
 	}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
@@ -95,6 +99,9 @@ func replayFlags(draw sim.Drawing) string {
 	if draw.Brief {
 		flags += " --brief"
 	}
+	if draw.Previews {
+		flags += " --previews"
+	}
 	if draw.Tunnels {
 		flags += " --tunnels"
 	}
@@ -112,7 +119,9 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
 				seed, draw := first+n-1, draw
-				draw.Keepers = draw.Keepers || seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun && !draw.Brief
+				if !draw.Keepers && seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun && !draw.Brief {
+					draw.Keepers, draw.Previews = true, seed%(2*keepersEvery) == 0
+				}
 				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)

@@ -5,6 +5,9 @@
     inbox.py NODE_FOLDER DATABASE unread                print each channel's unread count
     inbox.py NODE_FOLDER DATABASE read CHANNEL          print a channel's unread messages, and mark them read
     inbox.py NODE_FOLDER DATABASE say CHANNEL TEXT [ID] save a draft, which may answer a message
+    inbox.py NODE_FOLDER DATABASE summaries             print what is new at each channel's keepers, without fetching it
+    inbox.py NODE_FOLDER DATABASE newest CHANNEL        print a channel's newest messages, however far behind the inbox is
+    inbox.py NODE_FOLDER DATABASE skip CHANNEL          give up a channel's backlog, and go on with its newest messages
 
 Kill it or the node at any moment: each message is stored and counted once, and each draft is sent once.
 If the node's folder is wiped or restored, it reads the channels again and passes over what it has.
@@ -14,6 +17,7 @@ import base64
 import hmac
 import http.client
 import json
+import re
 import sqlite3
 import sys
 import threading
@@ -49,6 +53,7 @@ CREATE TABLE IF NOT EXISTS drafts (
 RETRY_SECONDS = 0.2
 # The stream carries a comment every 15 s, so a longer silence means that the node is gone.
 SILENCE_SECONDS = 40
+SCREENFUL = 50
 JUDGED_AT_ONCE = 1000  # a request holds 1 MiB
 ERASED, UNSUPPORTED = b"(removed by a moderator)", b"(needs a later version of Skein)"
 
@@ -71,6 +76,22 @@ def credential(folder: Path, url: str) -> str:
     except (urllib.error.HTTPError, ValueError, KeyError, TypeError):
         pass
     raise ConnectionError("the node is overloaded, or another program has its port")
+
+
+def line_of(message: Json) -> str:
+    """Describes a previewed message."""
+    payload = ERASED if message.get("erased") else UNSUPPORTED if message.get("unsupported") else base64.b64decode(message["payload"])
+    text = "(hidden)" if message.get("void") else payload.decode(errors="backslashreplace")
+    return f"{message['id']} {message['author'][:8]} {text!r}"
+
+
+def question_of(message: Json) -> str:
+    """Returns the ID that a message in the chat page's format answers, or an empty string."""
+    try:
+        question = json.loads(base64.b64decode(message["payload"]))["reply_to"]
+    except (ValueError, KeyError, TypeError):
+        return ""
+    return question if isinstance(question, str) and re.fullmatch(r"[0-9]{1,18}-[0-9a-f]{40}", question) else ""
 
 
 class Inbox:
@@ -251,6 +272,38 @@ class Inbox:
         with self.db:  # only as far as was shown, since more may have arrived
             self.db.execute("UPDATE messages SET unread = 0 WHERE channel = ? AND unread AND seq <= ?", (channel, last))
 
+    def summaries(self) -> None:
+        with self.request("/v1/summaries") as reply:
+            for summary in json.load(reply)["summaries"]:
+                if "error" in summary:
+                    print(summary["channel"], f"({summary['error']})")
+                else:
+                    print(summary["channel"], summary["new"], line_of(summary["newest"]) if "newest" in summary else "")
+
+    def newest(self, channel: str) -> None:
+        """Prints a preview, and stores none of it: the stream brings each message later. A reply comes with its question."""
+        path = f"/v1/channels/{urllib.parse.quote(channel, safe='')}/preview"
+        with self.request(f"{path}?limit={SCREENFUL}") as reply:
+            page = [message for message in json.load(reply)["messages"] if not message.get("void")]
+        shown = {message["id"] for message in page}
+        for message in page:
+            question = question_of(message)
+            if question and question not in shown:
+                print(">", self.quote(f"{path}/{question}"))
+            print(line_of(message))
+
+    def quote(self, path: str) -> str:
+        try:
+            with self.request(path) as reply:
+                return line_of(json.load(reply))
+        except urllib.error.HTTPError as error:
+            if error.code != 404:
+                raise
+            return "(a message that the keepers do not have)"
+
+    def skip(self, channel: str) -> None:
+        self.request(f"/v1/channels/{urllib.parse.quote(channel, safe='')}/skip", b"").close()
+
     def say(self, channel: str, text: str, answers: str = "") -> None:
         with self.db:
             self.db.execute("INSERT INTO drafts VALUES (?, ?, ?, ?, NULL)", (str(uuid.uuid4()), channel, text.encode(), answers))
@@ -278,6 +331,14 @@ def main(arguments: list[str]) -> None:
             Inbox(folder, database).read(channel)
         case [folder, database, "say", channel, text, *answers] if channel.strip(". ") and len(answers) <= 1:
             Inbox(folder, database).say(channel, text, *answers)
+        case [folder, database, "summaries"]:
+            Inbox(folder, database).summaries()
+        case [folder, database, "newest" | "skip" as command, channel] if channel.strip(". "):
+            inbox = Inbox(folder, database)
+            try:
+                inbox.newest(channel) if command == "newest" else inbox.skip(channel)
+            except urllib.error.HTTPError as error:
+                sys.exit(json.load(error)["error"])
         case _:
             sys.exit(__doc__)
 

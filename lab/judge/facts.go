@@ -185,7 +185,7 @@ func (w *worker) gatherHoldings(c *channelFacts, t *thread, index int, presence 
 }
 
 func (w *worker) gatherSends(c *channelFacts, t *thread, index int) {
-	l, afresh := &t.lives[index], true
+	l, afresh, previews := &t.lives[index], true, t.lives[index].previews
 	w.learnt.reset(t.messages)
 	if l.backlog {
 		w.learnt.addBelow(w.plan.Channels[t.channel].Backlog)
@@ -196,6 +196,7 @@ func (w *worker) gatherSends(c *channelFacts, t *thread, index int) {
 				w.learnt.add(e.seq)
 				continue
 			}
+			previews = w.learnPreviews(previews, e.at)
 			s := *t.sends[e.seq]
 			s.LearntFrom, s.Learnt = w.learnt.take()
 			s.Afresh, afresh = afresh, false

@@ -75,6 +75,8 @@ type life struct {
 	waivers []waiver
 	// gaps are the reports of IDs given up, likewise. The Seq of one may be plan.Corrupt.
 	gaps []event
+	// previews are the messages that it was shown outside its log, likewise.
+	previews []event
 	// keeps lists, in order of time, what a log with a retention limit was seen to hold.
 	keeps []keeping
 	// first is the index of the thread's first event in this life, and firstStored that among its stored.
@@ -150,6 +152,12 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		}
 		l := &t.lives[len(t.lives)-1]
 		l.gaps = append(l.gaps, event{at: at, seq: uint32(args[0])})
+	case opPreviewed:
+		if !t.knows(args[0]) {
+			return false
+		}
+		l := &t.lives[len(t.lives)-1]
+		l.previews = append(l.previews, event{at: at, seq: uint32(args[0])})
 	case opKeeps:
 		if t == nil {
 			return false
@@ -245,6 +253,7 @@ func (t *thread) setBack(at, to int64) {
 		next.backlog, next.kept = t.lives[then].backlog, slices.Clone(t.lives[then].kept)
 		next.waivers = slices.DeleteFunc(slices.Clone(t.lives[then].waivers), func(w waiver) bool { return w.at > to })
 		next.gaps = slices.DeleteFunc(slices.Clone(t.lives[then].gaps), func(e event) bool { return e.at > to })
+		next.previews = slices.DeleteFunc(slices.Clone(t.lives[then].previews), func(e event) bool { return e.at > to })
 		for _, e := range t.fresh(then) {
 			if e.at <= to && e.kind != calling {
 				next.kept = append(next.kept, e)

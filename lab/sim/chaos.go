@@ -70,6 +70,7 @@ type Chaos struct {
 	// KeeperMbit, unless 0, is the uplink that keepers are told they have. With a thin one, members help each other.
 	KeeperMbit float64
 	Keeping
+	Previewing
 	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans, and
 	// with Revokes about two of them revoke the invite.
 	Moderates     float64
@@ -91,6 +92,7 @@ type chaos struct {
 	spell    spell
 	rotting
 	patience
+	previewer *previewer // or nil
 }
 
 func newChaos(m *member, c Chaos) *chaos {
@@ -112,6 +114,7 @@ func newChaos(m *member, c Chaos) *chaos {
 	ch.planModeration()
 	ch.planAttach()
 	ch.planTunnel()
+	ch.previewer = newPreviewer(m, c.Previewing)
 	if c.Twins && m.index == 1 {
 		m.keySeed = m.run.plan.KeySeed(0)
 	}

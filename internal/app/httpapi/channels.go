@@ -24,6 +24,7 @@ type settings struct {
 	RetainBytes   *int64 `json:"retain_bytes"`
 	RetainSeconds *int64 `json:"retain_seconds"`
 	GiveUpAfter   *int64 `json:"give_up_after_seconds"`
+	SkipBehind    *int64 `json:"skip_behind"`
 }
 
 func (s settings) options() (options []skein.JoinOption, err error) {
@@ -36,6 +37,13 @@ func (s settings) options() (options []skein.JoinOption, err error) {
 	}
 	if s.GiveUpAfter != nil {
 		option, err := view.GiveUpAfter(*s.GiveUpAfter)
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, option)
+	}
+	if s.SkipBehind != nil {
+		option, err := view.SkipBehind(*s.SkipBehind)
 		if err != nil {
 			return nil, err
 		}

@@ -44,6 +44,7 @@ func (s *server) routes() map[string]handler {
 		"GET /v1/events":                s.streamAllEvents,
 		"GET /v1/channels":              s.listChannels,
 		"POST /v1/channels":             s.create,
+		"GET /v1/summaries":             s.summaries,
 		"POST /v1/join":                 s.join,
 
 		"GET /v1/channels/{channel}":               s.in(getChannel),
@@ -52,6 +53,9 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/channels/{channel}/messages":     s.in(send),
 		"GET /v1/channels/{channel}/messages":      s.in(page),
 		"GET /v1/channels/{channel}/messages/{id}": s.in(getMessage),
+		"GET /v1/channels/{channel}/preview":       s.in(previewPage),
+		"GET /v1/channels/{channel}/preview/{id}":  s.in(previewMessage),
+		"POST /v1/channels/{channel}/skip":         s.in(skip),
 		"GET /v1/channels/{channel}/blocked":       s.in(blocked),
 		"GET /v1/channels/{channel}/stream":        s.in(streamMessages),
 		"GET /v1/channels/{channel}/events":        s.in(streamEvents),

@@ -138,6 +138,7 @@ type Channel struct {
 	RetainSeconds int64       `json:"retain_seconds"`
 
 	GiveUpAfterSeconds int64 `json:"give_up_after_seconds"`
+	SkipBehind         int   `json:"skip_behind"`
 
 	Owner         skein.Key  `json:"owner,omitzero"`
 	Role          skein.Role `json:"role"`
@@ -196,7 +197,7 @@ func ChannelOf(c *skein.Channel, s skein.Status) Channel {
 		Parked: s.Parked, ParkedMs: s.ParkedFor.Milliseconds(), Heads: s.Heads, Busy: s.Busy, Carrying: s.Carrying,
 		Floor: s.Floor, Skipped: s.Skipped, RetainBytes: s.RetainBytes, RetainSeconds: int64(s.RetainAge / time.Second),
 		Unverified: list(s.Unverified, skein.ID.String), Overtaken: list(s.Overtaken, skein.ID.String), GiveUpAfterSeconds: int64(s.GiveUpAfter / time.Second),
-		Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
+		SkipBehind: s.SkipBehind, Synced: s.Synced, Paused: s.Paused, Gaps: list(s.Gaps, skein.ID.String), DiskBytes: s.DiskBytes, DiskError: s.DiskError, Shelved: s.Shelved,
 		OtherVersions: list(s.OtherVersions, func(o skein.OtherVersion) OtherVersion { return OtherVersion(o) }),
 		Owner:         s.Owner, Role: s.Role, RecordsSynced: s.RecordsSynced, RecordsFull: s.RecordsFull,
 		Introducers: list(s.Introducers, introducerOf),

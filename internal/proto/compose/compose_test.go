@@ -27,7 +27,7 @@ func newAuthor(t *testing.T) *author {
 }
 
 func (a *author) say(live bool) *wire.Message {
-	deps, err := a.composer.Deps(0, a.Graph.Deliver)
+	deps, err := a.composer.Deps(0, nil, a.Graph.Deliver)
 	a.Check(err)
 	b, err := a.composer.Save(wire.Draft{Deps: deps}, live)
 	a.Check(errors.Join(err, a.Store.Flush()))

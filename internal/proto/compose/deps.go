@@ -27,7 +27,8 @@ func (c *citation) covers(head wire.ID) bool {
 
 // Deps returns IDs that cover all that the app can have read, and all that it has sent. Heads that are
 // too many are folded into empty bundles first, which publish gets. Payload is the size of the new message's.
-func (c *Composer) Deps(payload int, publish func(*wire.Bundle) error) ([]wire.ID, error) {
+// Previewed covers what the app has read outside the log.
+func (c *Composer) Deps(payload int, previewed []wire.ID, publish func(*wire.Bundle) error) ([]wire.ID, error) {
 	deps, last := slices.Clone(c.Store.DurableHeads()), c.Outbox.Last()
 	// The heads cover a message that has been in the log, also if it is trimmed by now.
 	follows := last != nil && !c.Store.Durable(last.ID) && !c.Outbox.AllLogged()
@@ -41,6 +42,7 @@ func (c *Composer) Deps(payload int, publish func(*wire.Bundle) error) ([]wire.I
 	if last == nil {
 		former = slices.DeleteFunc(c.Held.Follows(), func(id wire.ID) bool { return slices.Contains(deps, id) })
 	}
+	former = append(former, previewed...)
 	maxHeads := wire.DepsWith(payload) - 1 - len(former) // one is kept for the previous message
 	for len(deps) > maxHeads {
 		width := min(foldWidth, len(deps))

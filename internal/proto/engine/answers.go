@@ -64,7 +64,7 @@ func (c *Channel) checkPushed() error {
 func (c *Channel) checkAnswers(ids []wire.ID) error {
 	m := answers.Member{Store: c.store, Graph: c.graph, Outbox: c.outbox, History: c.history, Bypassed: c.settings.Bypassed, Synced: c.synced != 0}
 	m.OnlyVisits = c.visitor != nil && c.visitor.Current() && (c.onVisit || !m.Synced)
-	switch verdict, id := m.Check(c.now(), ids); verdict {
+	switch verdict, id := m.Check(c.now(), slices.DeleteFunc(slices.Clone(ids), c.seen.Shown)); verdict {
 	case answers.Had:
 		return nil
 	case answers.Unknown:

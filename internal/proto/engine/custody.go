@@ -94,6 +94,7 @@ func (c *Channel) tickCustody() {
 // committedCustody notes that more of the log is on disk, and the first count of the unsaved messages.
 func (c *Channel) committedCustody(count int) {
 	for _, b := range c.outbox.Saved(count) {
+		c.seen.Saved(b)
 		c.release(b)
 		c.guest.Saved(b.ID)
 		c.emit(Event{Kind: Saved, ID: b.ID})

@@ -25,6 +25,9 @@ type Log interface {
 // just deposited.
 func findStart(log Log, q *Request) store.Cursor {
 	start := log.FirstAbove(max(q.Top+1, q.Floor) - 1)
+	if q.Floor > q.Top { // all that the reader has logged lies under its floor, as does all before that record
+		return resume(log, q, start)
+	}
 	var places []store.Cursor
 	for _, id := range q.Recent {
 		if at, found := log.Locate(id); found && at < start {

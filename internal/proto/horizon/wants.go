@@ -41,9 +41,9 @@ func (h *Horizon) Wants(id wire.ID) Want {
 		return Unwanted
 	case verdict == store.Unsure: // The member no longer remembers IDs this old, so it may have received this one since.
 		return IfOffered
-	case h.outsideSkippedHistory(id):
+	case h.outsideSkippedHistory(id) || h.store.Reason(id) == store.Previewed:
 		return AsMessage
-	case h.keeps() || h.store.Reason(id) == store.Declined:
+	case h.keeps() || h.store.Reason(id) == store.Declined || h.store.Reason(id) == store.SkippedAhead:
 		return IfOffered
 	case h.hasRoom(id.Height):
 		return AsHistory

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -85,6 +86,8 @@ type Config struct {
 	Store   *store.Store
 	Guard   *owned.Guard
 	Roll    *roll.Keeper
+	// Past is that of a preview.Log.
+	Past func(before store.Position) (cut.Cut, uint64, error)
 	// MemberID returns the ID that a folder has in the channel.
 	MemberID func(wire.Key, link.Device, link.Folder) link.MemberID
 }
@@ -122,6 +125,7 @@ func Open(config Config, member Member, sender *push.Sender) *Channel {
 func (c *Channel) Desk() *visit.Desk {
 	if c.desk == nil {
 		c.desk = visit.NewDesk(c.config.Keeper, shelf{c.member, c}, c.config.Secret)
+		c.desk.Previews = c.previews()
 		c.poster = visit.NewPoster(c.config.Board, c.desk, shelf{c.member, c}, c.config.Secret)
 	}
 	return c.desk

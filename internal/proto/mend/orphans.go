@@ -15,9 +15,10 @@ import (
 func (m *Mender) FindOrphans(send func(*wire.Bundle)) {
 	m.orphans = nil
 	sendable := map[wire.ID]bool{}
+	previewed := func(dep wire.ID) bool { return slices.Contains(m.Settings.Previewed, dep) }
 	// Format 1 trimmed what unconfirmed messages cite, and kept no record of it. That is no loss.
 	lost := func(dep wire.ID) bool {
-		return !sendable[dep] && m.Held.Lacks(dep) && !m.Store.MayHaveTrimmed(dep) && !m.Member.IsFormerHead(dep)
+		return !sendable[dep] && m.Held.Lacks(dep) && !m.Store.MayHaveTrimmed(dep) && !m.Member.IsFormerHead(dep) && !previewed(dep)
 	}
 	for _, b := range m.Held.Saved() {
 		switch {

@@ -26,7 +26,7 @@ func ClassOf(request []byte) Class {
 	switch kindOf(request) {
 	case kindDeposit, kindPart:
 		return Deposit
-	case kindFetch, kindRead:
+	case kindFetch, kindRead, kindSplit:
 		return Backlog
 	default:
 		return Light

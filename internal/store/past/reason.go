@@ -16,6 +16,10 @@ const (
 	Declined
 	// Unspread means that no member seemed ever to have had the ID, whoever gave it up. Its author may still bring it.
 	Unspread
+	// SkippedAhead means that the app chose to skip a backlog, by a call or a setting, and the ID is the top of that.
+	SkippedAhead
+	// Previewed means that the ID lies in such a backlog, but the app has shown it in a preview, and so wants it in the log.
+	Previewed
 )
 
 // Reason returns why id was given up. It is meaningful only if GivenUp is true.

@@ -74,9 +74,12 @@ const (
 	// declined and unspread give the Reason of a gap. They precede the gap's own entry, so that an earlier release, which
 	// takes an unknown kind for givenUp, still ends up with the right kind.
 	declined waivedKind = 0x85
+	// skippedAhead and previewed give further reasons.
+	skippedAhead waivedKind = 0x88
+	previewed    waivedKind = 0x89
 )
 
-var reasonKinds = map[Reason]waivedKind{Declined: declined, Unspread: unspread}
+var reasonKinds = map[Reason]waivedKind{Declined: declined, Unspread: unspread, SkippedAhead: skippedAhead, Previewed: previewed}
 
 // waived is the sum of a member's waivers.
 type waived struct {
@@ -256,6 +259,10 @@ func ParseWaived(data []byte, format2 bool) (waived, bool) {
 			v.setReason(id, Unspread)
 		case declined:
 			v.setReason(id, Declined)
+		case skippedAhead:
+			v.setReason(id, SkippedAhead)
+		case previewed:
+			v.setReason(id, Previewed)
 		case unfollowed:
 			v.LateUnder = max(v.LateUnder, id.Height+1)
 		case format1Late:

@@ -10,11 +10,13 @@ import { explain } from "./errors.js";
 import { drafts, fleets, read, unsent } from "./kept.js";
 import { listen } from "./live.js";
 import { requoteRemoval, startMembers } from "./members.js";
+import { showPreview, startPreview } from "./preview.js";
 import { requote } from "./quotes.js";
 import { Room } from "./room.js";
 import { unsentRow, voidRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
+import { refreshSummaries, stillToCome } from "./summaries.js";
 import { began, isMuted } from "./typing.js";
 import { placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
 import { dismiss, judgeWritten, voided } from "./voided.js";
@@ -54,7 +56,7 @@ function showChannels() {
   const unreadIn = unreadCounter();
   const refused = new Set(waiting().filter((message) => message.refused).map(({ channel }) => channel));
   for (const { id } of channels) if (voided(id).length > 0) refused.add(id);
-  const rows = channels.map((c) => ({ id: c.id, name: nameOf(c), state: stateOf(c, !problem)[0], open: c.id === room?.id, unread: unreadIn(c) }));
+  const rows = channels.map((c) => ({ id: c.id, name: nameOf(c), state: stateOf(c, !problem)[0], open: c.id === room?.id, unread: unreadIn(c) + stillToCome(c) }));
   // The buttons outlive their counts, so that a busy channel does not take a click or the focus away.
   list($("channels"), rows.map(({ id, name }) => ({ id, name })), ({ id, name }) =>
     button("", () => choose(channels.find((c) => c.id === id), true),
@@ -88,6 +90,7 @@ function show() {
   showChannels();
   showOrphans();
   updateDialogs(node, channels);
+  showPreview(channel, node.key);
   if (!channel) return;
   showStatus(channel, room.names, !problem);
   showAppointment(channel, show);
@@ -143,6 +146,7 @@ async function refresh() {
   }
   show();
   room?.update(current());
+  refreshSummaries(channels).catch(console.debug);
   send(node, channels, sent);
 }
 
@@ -169,6 +173,7 @@ startDialogs(current, (channel) => {
   $("text").focus();
   wake();
 }, changed);
+startPreview(current, changed);
 startMembers(current, () => room, changed);
 listen(async (name, data) => {
   if (name !== "ephemeral") return wake();

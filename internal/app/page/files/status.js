@@ -58,6 +58,7 @@ export function showStatus(channel, names, answering) {
   say("missing-count", String(channel.missing.length));
 
   say("gone", (channel.floor > 0 || channel.trimmed > 0) && "Earlier history is not kept on this node.");
+  $("open-preview").hidden = !channel.fleet || $("gone").hidden;
   list($("troubles"), [
     channel.disk_error && ["bad", `New messages cannot be stored: ${channel.disk_error}`],
     channel.role === "none" && ["bad", "You have been banned, or your invite was revoked. You get no new messages, and cannot write."],

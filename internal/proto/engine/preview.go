@@ -1,0 +1,212 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/cut"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/store"
+)
+
+// This file connects package preview to a channel. skip.go has the rest.
+
+// ErrOldKeepers means that the keepers know no previews.
+var ErrOldKeepers = visit.ErrOldKeepers
+
+// maxQueries bounds the previews of one channel that run at once.
+const maxQueries = 256
+
+// previewing is a member's part in previews and skips.
+type previewing struct {
+	seen    *preview.Seen
+	queries []*query
+	skipping
+}
+
+// query is a call of the app that waits for the keepers.
+type query struct {
+	*visit.Query
+	// tick reports whether the call has ended, and fail ends it.
+	tick func(now mono.Time) bool
+	fail func(error)
+}
+
+func (c *Channel) openPreviewing() { c.seen = preview.NewSeen(c.store, &c.settings, c.amend) }
+
+// Preview gets a page from the keepers, even while the channel sleeps. It calls done once the member has stored that its next
+// message must follow the page, and has the records by which to judge it. Done must not call the node. Stop ends the wait.
+func (c *Channel) Preview(now mono.Time, asked preview.Request, done func(*preview.Reply, error)) (stop func()) {
+	c.node.now = now
+	defer c.node.settle()
+	asked.Noted = c.seen.Noted()
+	return c.fetchPage(asked, forPage(done), func(page *preview.Reply) { c.showPage(page, forPage(done)) })
+}
+
+func forPage(done func(*preview.Reply, error)) func(*preview.Reply, error) {
+	return func(page *preview.Reply, err error) { forApp(func(err error) { done(page, err) })(err) }
+}
+
+func (c *Channel) fetchPage(asked preview.Request, failed func(*preview.Reply, error), got func(*preview.Reply)) (stop func()) {
+	if asked.Span == preview.Summary && !c.left && !c.cutting {
+		asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.store.Waived().SkipUnder
+	}
+	q := &query{fail: func(err error) { failed(nil, err) }}
+	var page *preview.Reply
+	q.tick = func(now mono.Time) bool {
+		if page == nil {
+			var err error
+			if page, err = q.Tick(now); err != nil {
+				q.fail(err)
+				return true
+			}
+			c.takePasses(page)
+		}
+		return page != nil && c.judges(q, func() { got(page) })
+	}
+	return c.startQuery(q, asked)
+}
+
+// judges calls ready unless records that the query has brought have yet to count, and reports whether the query has ended.
+func (c *Channel) judges(q *query, ready func()) bool {
+	if c.rejudging() && c.owned.Fault() != nil {
+		q.fail(fmt.Errorf("storing the channel's records: %w", c.owned.Fault()))
+		return true
+	}
+	if c.rejudging() {
+		q.Recheck(c.now())
+		return false
+	}
+	ready()
+	return true
+}
+
+func (c *Channel) takePasses(page *preview.Reply) {
+	if page == nil || c.owned == nil {
+		return
+	}
+	bundles := make([]*wire.Bundle, len(page.Entries))
+	for i, e := range page.Entries {
+		bundles[i] = e.Message.Alone()
+	}
+	c.owned.TakeRecords(page.Passes, bundles)
+}
+
+func (c *Channel) showPage(page *preview.Reply, done func(*preview.Reply, error)) {
+	// The log would not take a message without its author's pass either.
+	page.Entries = slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return c.Judge(policy.HeaderOf(e.Message)).Unknown })
+	preview.SortCausally(page.Entries)
+	noted, wait := c.seen.Note(page)
+	stored := func(err error) {
+		if c.left {
+			err = ErrLeft
+		}
+		if noted(err); err != nil {
+			done(nil, err)
+			return
+		}
+		done(page, nil)
+	}
+	if !wait {
+		stored(nil)
+		return
+	}
+	c.writer.After(stored)
+}
+
+func (c *Channel) startQuery(q *query, asked preview.Request) (stop func()) {
+	switch {
+	case c.left:
+		q.fail(ErrLeft)
+	case c.visitor == nil:
+		q.fail(ErrNoFleet)
+	case len(c.queries) == maxQueries:
+		q.fail(fmt.Errorf("%w: %d previews of the channel are under way", ErrBusy, maxQueries))
+	default:
+		q.Query = visit.NewQuery(c.now(), (*services)(c).Calls(), c.visitor.List(), (*visited)(c), asked)
+		c.queries = append(c.queries, q)
+		c.touch()
+		return func() { c.endQuery(q) }
+	}
+	return func() {}
+}
+
+func (c *Channel) endQuery(q *query) {
+	q.Cancel()
+	c.queries = slices.DeleteFunc(c.queries, func(other *query) bool { return other == q })
+}
+
+func (c *Channel) previewsDeadline() mono.Time {
+	due := mono.Never
+	for _, q := range c.queries {
+		due = min(due, q.Deadline())
+	}
+	return due
+}
+
+func (c *Channel) tickPreviews(now mono.Time) {
+	c.considerSkipping(now)
+	if c.visitor == nil {
+		c.failQueries(ErrNoFleet)
+	}
+	for _, q := range slices.Clone(c.queries) {
+		if q.SetList(now, c.visitor.List()); q.Deadline() <= now && q.tick(now) {
+			c.endQuery(q)
+		}
+	}
+}
+
+func (c *Channel) failQueries(err error) {
+	for _, q := range slices.Clone(c.queries) {
+		c.endQuery(q)
+		q.fail(err)
+	}
+}
+
+// VerifyPage implements visit.Previewer.
+func (v *visited) VerifyPage(raws [][]byte, done func(mono.Time, []*wire.Bundle)) {
+	c := (*Channel)(v)
+	all := func(wire.ID) bool { return true }
+	visit.Verify(c.now(), &c.node.jobs, c.node.config.Codec, c.id, raws, all, func(now mono.Time, genuine []*wire.Bundle, rejected int) {
+		if c.left {
+			return
+		}
+		c.counters.Rejected += uint64(rejected)
+		if rejected > 0 || slices.ContainsFunc(genuine, func(b *wire.Bundle) bool { return !b.Solo() || b.HasErased && c.owned == nil }) {
+			genuine = nil
+		}
+		c.touch()
+		done(now, genuine)
+	})
+}
+
+// previewedDeps returns what a message with a payload of that size must cite for the sake of previews.
+func (c *Channel) previewedDeps(payload int) ([]wire.ID, error) {
+	heads := c.seen.Heads()
+	if len(heads) > wire.DepsWith(payload)/2 {
+		return nil, fmt.Errorf("%w: the preview ends in %d branches, which are too many for one message to follow: sync first", ErrBusy, len(heads))
+	}
+	return heads, nil
+}
+
+// awaitsPreviewed reports whether the member's messages follow a preview that the feed is about to bring. To park them meanwhile
+// would start a search for it.
+func (c *Channel) awaitsPreviewed() bool {
+	v := c.visitor
+	return v != nil && (c.onVisit || c.fed) && c.seen.Ahead() && v.Deposits() && !v.Stuck() && (v.Pulling() || !v.Current() && !v.Idle())
+}
+
+// pastBefore is the Past of a preview.Log.
+func (c *Channel) pastBefore(before store.Position) (cut.Cut, uint64, error) {
+	if c.cutting {
+		return cut.Cut{}, 0, errors.New("the log is being cut back")
+	}
+	past, err := c.horizon.Past(frame.CutAtMeeting, before)
+	return past.Cut, past.LateUnder, err
+}

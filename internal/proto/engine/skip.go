@@ -1,0 +1,126 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/store"
+)
+
+// skipCheckEvery is how often a member with Settings.SkipBehind has its keepers count its backlog, while that may be too long.
+const skipCheckEvery = 5 * time.Second
+
+// skipping is the state of that setting.
+type skipping struct {
+	// stopCheck is nil unless a count, or the skip that follows it, is under way. No other begins before checkAt.
+	stopCheck func()
+	checkAt   mono.Time
+}
+
+// SkipToNow gives up the history between the log and the keepers' newest messages, even while the channel sleeps. It calls done once
+// the gap is on disk. Done must not call the node. Stop ends the wait.
+func (c *Channel) SkipToNow(now mono.Time, done func(error)) (stop func()) {
+	c.node.now = now
+	defer c.node.settle()
+	return c.skip(forApp(done))
+}
+
+func (c *Channel) skip(done func(error)) (stop func()) {
+	if err := c.checkSkip(); err != nil {
+		done(err)
+		return func() {}
+	}
+	q := &query{fail: done}
+	q.tick = func(now mono.Time) bool {
+		boundary, err := q.Split(now, c.seen.Lacking)
+		if err == nil && boundary != nil {
+			err = c.checkSkip()
+		}
+		if err != nil {
+			done(err)
+		} else if boundary != nil {
+			c.skipTo(boundary, done)
+		}
+		return err != nil || boundary != nil
+	}
+	return c.startQuery(q, preview.Request{Span: preview.Newest})
+}
+
+// checkSkip refuses while the member may have to get its own messages back, since those may lie in what it would skip.
+func (c *Channel) checkSkip() error {
+	switch {
+	case c.left:
+		return ErrLeft
+	case c.visitor == nil:
+		return ErrNoFleet
+	case c.cutting || c.isRecovering() || c.mender.Mending() || c.mender.Orphaned():
+		return fmt.Errorf("%w: the node is getting back messages that it has lost, and cannot skip them", ErrBusy)
+	case c.choosingStart():
+		return fmt.Errorf("%w: the node has joined from now, and has yet to find its start: wake and sync first", ErrBusy)
+	}
+	return nil
+}
+
+func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
+	// The bundles that would have brought these back may be among those that are skipped.
+	for _, b := range slices.Collect(c.outbox.Unlogged) {
+		if c.Kept(b.ID) && !c.holds(b.ID) {
+			c.keepOwn(b)
+		}
+	}
+	lacks := func(id wire.ID) bool { return c.held.Lacks(id) && !c.store.MayHaveTrimmed(id) && c.Unconfirmed(id) == nil }
+	waivers := boundary.Waivers(lacks, c.seen.Shown)
+	if err := c.store.ReadFault(); err != nil || len(waivers) == 0 { // what seems to be lacking may be here
+		done(err)
+		return
+	}
+	for _, w := range waivers {
+		c.store.Waive(w)
+	}
+	c.visitor.SkippedAhead(c.now())
+	c.writer.After(done)
+}
+
+// skippedAhead follows each waiver that takes effect.
+func (c *Channel) skippedAhead(w store.Waiver) {
+	if w.Reason == store.SkippedAhead && c.visitor != nil {
+		c.visitor.SkippedAhead(c.now())
+	}
+}
+
+// considerSkipping applies Settings.SkipBehind.
+func (c *Channel) considerSkipping(now mono.Time) {
+	limit := c.settings.SkipBehind
+	if c.stopCheck != nil && (limit <= 0 || !c.Awake()) {
+		c.stopCheck()
+		c.stopCheck = nil
+	}
+	if limit <= 0 || c.stopCheck != nil || now < c.checkAt || !c.Awake() || c.checkSkip() != nil || c.settings.Departing {
+		return
+	}
+	head, lacks := c.visitor.HighestLacked()
+	top := max(c.store.Top(), c.store.Waived().SkipUnder)
+	if !lacks || head.Height <= top || head.Height-top <= uint64(limit/wire.MaxMessages) { // a bundle is at least one height
+		return
+	}
+	c.checkAt = now.Add(skipCheckEvery)
+	ended := false
+	end := func(error) { c.stopCheck, ended = nil, true }
+	stop := c.fetchPage(preview.Request{Span: preview.Summary, Limit: 1}, func(_ *preview.Reply, err error) { end(err) }, func(page *preview.Reply) {
+		if page.New <= limit {
+			end(nil)
+		} else if stop := c.skip(end); !ended {
+			c.stopCheck = stop
+		}
+	})
+	if !ended {
+		c.stopCheck = stop
+	}
+}
+
+// SkippedOver reports whether id is a gap that a skip has made.
+func (c *Channel) SkippedOver(id wire.ID) bool { return c.store.SkippedOver(id) }

@@ -1,0 +1,26 @@
+package hosted
+
+import (
+	"kestrel.example/skein/internal/proto/owned"
+	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/preview"
+)
+
+// previews returns the channel's log as the source of previews.
+func (c *Channel) previews() *preview.Log {
+	log := &preview.Log{Store: c.config.Store, Past: c.config.Past}
+	if c.config.Guard != nil {
+		log.Records = previewRecords{c.config.Guard}
+	}
+	return log
+}
+
+// previewRecords is an owned channel's guard as previews see it.
+type previewRecords struct{ *owned.Guard }
+
+func (r previewRecords) Digest() uint64 { return r.Papers().Digest() }
+
+func (r previewRecords) Hides(h policy.Header) bool {
+	v := r.Judge(h)
+	return v.Void || v.Erased || r.Roles().Replaced(h)
+}

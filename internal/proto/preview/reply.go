@@ -1,0 +1,150 @@
+package preview
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// State describes a keeper's log at one moment. It begins every reply.
+//
+//	whole from | count, IDs (heads) | 0, or 1 and the records' digest[8]
+type State struct {
+	// Heads holds the heads on disk that the keeper can still serve, in ascending order.
+	Heads []wire.ID
+	// The keeper has had every ancestor of those from the height WholeFrom on.
+	WholeFrom uint64
+	// Records is the digest of an owned channel's records, or 0.
+	Records uint64
+}
+
+// Top returns the greatest height among the heads.
+func (s *State) Top() uint64 {
+	if len(s.Heads) == 0 {
+		return 0
+	}
+	return s.Heads[len(s.Heads)-1].Height
+}
+
+func (s *State) append(b []byte) []byte {
+	b = appendFlag(wire.AppendIDs(binary.AppendUvarint(b, s.WholeFrom), s.Heads), s.Records != 0)
+	if s.Records != 0 {
+		b = binary.BigEndian.AppendUint64(b, s.Records)
+	}
+	return b
+}
+
+func readState(r *wire.Reader) State {
+	s := State{WholeFrom: r.Uvarint(), Heads: r.IDs(nil, MaxHeads)}
+	if r.Byte() == 1 {
+		s.Records = r.Uint64()
+	}
+	return s
+}
+
+// Reply answers a Request.
+//
+//	state | 1 if it has a page: (a bit for each noted ID | edge | more | new | count, entries | count, sized records)
+//	entry   position | 1 if late + 2 if a repeat | arrived, in Unix milliseconds | length, the message as a solo bundle
+type Reply struct {
+	State
+	// Found is false if the request asked for no page, or the log has no such position or message. The rest is then empty.
+	Found bool
+	// Covered holds those of the request's Noted that Heads follow.
+	Covered []wire.ID
+	// Entries are oldest first. Raws holds their messages, which the reader must parse and verify.
+	Entries []store.Entry
+	Raws    [][]byte
+	// Edge is the position from which to go on in the same direction, and More is true if the log has entries beyond it.
+	Edge store.Position
+	More bool
+	// New counts the messages that the member lacks, for a Summary.
+	New int
+	// Passes holds the records that admit the entries' authors to an owned channel.
+	Passes [][]byte
+}
+
+const entryLate, entryRepeat = 1, 2
+
+func (p *Reply) append(b []byte, q *Request) []byte {
+	if b = appendFlag(p.State.append(b), p.Found); !p.Found {
+		return b
+	}
+	b = appendSubset(b, q.Noted, func(id wire.ID) bool { return slices.Contains(p.Covered, id) })
+	b = binary.AppendUvarint(appendFlag(appendPosition(b, p.Edge), p.More), uint64(p.New))
+	b = binary.AppendUvarint(b, uint64(len(p.Entries)))
+	for _, e := range p.Entries {
+		var marks byte
+		if e.Late {
+			marks |= entryLate
+		}
+		if e.Repeat {
+			marks |= entryRepeat
+		}
+		b = binary.AppendUvarint(append(appendPosition(b, e.Position), marks), uint64(max(0, e.Arrived.UnixMilli())))
+		b = appendSized(b, e.Message.Alone().Raw)
+	}
+	b = binary.AppendUvarint(b, uint64(len(p.Passes)))
+	for _, raw := range p.Passes {
+		b = appendSized(b, raw)
+	}
+	return b
+}
+
+// ReadReply reads the answer to q. It leaves each entry's Message nil.
+func ReadReply(r *wire.Reader, q *Request) *Reply {
+	p := &Reply{State: readState(r), Found: r.Byte() == 1}
+	if !p.Found {
+		return p
+	}
+	p.Covered, p.Edge, p.More, p.New = readSubset(r, q.Noted), readPosition(r), r.Byte() == 1, r.Count(math.MaxInt32)
+	for range r.Count(q.Limit) {
+		position, marks := readPosition(r), r.Byte()
+		e := store.Entry{Position: position, Late: marks&entryLate != 0, Repeat: marks&entryRepeat != 0}
+		if millis := int64(min(r.Uvarint(), math.MaxInt64)); millis > 0 {
+			e.Arrived = time.UnixMilli(millis)
+		}
+		p.Entries, p.Raws = append(p.Entries, e), append(p.Raws, r.Sized())
+	}
+	for range r.Count(r.Len()) {
+		p.Passes = append(p.Passes, slices.Clone(r.Sized())) // a stored record must not hold the whole answer
+	}
+	return p
+}
+
+// Confirmation answers a list of IDs.
+//
+//	state | a bit for each ID
+type Confirmation struct {
+	State
+	// Had holds those that are or were on the keeper's disk.
+	Had []wire.ID
+}
+
+// ReadConfirmation reads the answer to a question about ids.
+func ReadConfirmation(r *wire.Reader, ids []wire.ID) Confirmation {
+	return Confirmation{readState(r), readSubset(r, ids)}
+}
+
+func appendSized(b, data []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
+}
+
+// SortCausally puts a page in causal order. A keeper's log is so already, except for the history that has filled a hole in it.
+// The positions stay in their places, so the first and the last still bound the page.
+func SortCausally(entries []store.Entry) {
+	if !slices.ContainsFunc(entries, func(e store.Entry) bool { return e.Late }) {
+		return
+	}
+	sorted := slices.Clone(entries)
+	slices.SortStableFunc(sorted, func(a, b store.Entry) int { return cmp.Compare(a.Message.ID.Height, b.Message.ID.Height) })
+	for i, e := range sorted {
+		e.Position = entries[i].Position
+		entries[i] = e
+	}
+}
