@@ -138,14 +138,15 @@ func TestAPreviewIsJudgedByRecordsThatCameWhileThePhoneSlept(t *testing.T) {
 	rude := cat.Say("rude")
 	Check(cat.WaitKept(ctx, rude))
 	syncByKeepers(t, spammer)
-	spammer.Keep("spam")
+	spam := spammer.Say("spam")
+	Check(spammer.WaitKept(ctx, spam))
 	syncByKeepers(t, ann)
 	Check(ann.Admin().Redact(ctx, Must(ann.Message(rude)).Post))
-	Check(ann.Admin().SetRole(ctx, spammer.Node.Key(), skein.None))
+	Check(ann.Admin().SetRole(ctx, spammer.Node.Key(), skein.None, skein.Drop(Must(ann.Message(spam)).Post)))
 	syncByKeepers(t, ann)
 
 	page := Must(bob.Preview().Latest(ctx, 50))
-	if wantPage(t, "the preview", page, "fine", "", ""); !page[1].Erased || !page[2].Void && !page[2].Erased {
+	if wantPage(t, "the preview", page, "fine", "", ""); !page[1].Erased || !page[2].Void {
 		t.Errorf("the marks are %+v", page)
 	}
 	if s := Must(bob.Summary(ctx)); s.New != 1 || string(s.Newest.Payload) != "fine" {

@@ -18,24 +18,24 @@ func TestAPhoneThatIsBehindPreviewsAnswersAndSkips(t *testing.T) {
 	p := nodetest.NewKeptPair(t, "")
 	phone, channel := joinKept(t, p)
 	phone.Sleep()
-	p.Ann.Keep(nodetest.Numbered(1, 90)...)
+	p.Ann.Keep(nodetest.Numbered(1, 390)...)
 
-	if s := nodetest.Must(phone.Summaries(patience)).Get(0); s.Channel != channel.ID() || s.NewMessages != 90 || string(s.Newest.Payload) != "m90" || s.Code != "" {
+	if s := nodetest.Must(phone.Summaries(patience)).Get(0); s.Channel != channel.ID() || s.NewMessages != 390 || string(s.Newest.Payload) != "m390" || s.Code != "" {
 		t.Errorf("the summary is %+v", s)
 	}
 	preview := channel.Preview()
 	newest := nodetest.Must(preview.Latest(2, patience))
 	for want, page := range map[string]*Page{
-		"m89 m90": newest,
-		"m87 m88": nodetest.Must(preview.Before(newest.Get(0).Position, 2, patience)),
-		"m1":      nodetest.Must(preview.After("", 1, patience)),
-		"m90":     nodetest.Must(preview.Next(newest.Get(0).Position, 9, patience)),
+		"m389 m390": newest,
+		"m387 m388": nodetest.Must(preview.Before(newest.Get(0).Position, 2, patience)),
+		"":        nodetest.Must(preview.After(newest.Get(1).Position, 1, patience)),
+		"m390":     nodetest.Must(preview.Next(newest.Get(0).Position, 9, patience)),
 	} {
 		if got := pageTexts(page); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
-	if m := nodetest.Must(preview.Message(newest.Get(1).ID, patience)); string(m.Payload) != "m90" {
+	if m := nodetest.Must(preview.Message(newest.Get(1).ID, patience)); string(m.Payload) != "m390" {
 		t.Errorf("by its ID: %+v", m)
 	}
 
@@ -44,7 +44,7 @@ func TestAPhoneThatIsBehindPreviewsAnswersAndSkips(t *testing.T) {
 	phone.Wake()
 	nodetest.Check(channel.Sync(patience))
 	log := pageTexts(nodetest.Must(channel.Latest(1000)))
-	if !strings.HasSuffix(log, "m89 m90") || strings.Contains(log, "m20 ") || !strings.Contains(channel.Status(), `"skip_behind":1000`) {
+	if !strings.HasSuffix(log, "m389 m390") || strings.Contains(log, "m20 ") || !strings.Contains(channel.Status(), `"skip_behind":1000`) {
 		t.Errorf("the log has %q, and the status is %s", log, channel.Status())
 	}
 }

@@ -15,7 +15,7 @@ func TestANodeThatIsFarBehindShowsTheNewestAnswersAndSkips(t *testing.T) {
 	n, path := startNode(t, ann), "/v1/channels/"+ann.ID().String()
 	n.call("POST "+path+"/sync?by=keepers", "")
 	n.call("POST "+path+"/pause", "")
-	question := ann.Say(post("Ann", "the question"))
+	question := ann.Say(append(Numbered(1, 300), post("Ann", "the question"))...)
 	for i := range 120 {
 		ann.Say(post("Ann", fmt.Sprint("number ", i)))
 	}
@@ -26,7 +26,7 @@ func TestANodeThatIsFarBehindShowsTheNewestAnswersAndSkips(t *testing.T) {
 	equal(t, b.texts("#preview-log .quote"), "Ann the question")
 	equal(t, b.count("#preview-log article"), 50)
 	equal(t, b.count("#log article"), 0)
-	b.shows("#channels .unread", "122")
+	b.shows("#channels .unread", "422")
 
 	ann.Keep(post("Ann", "news"))
 	b.shows("#preview-log article:last-child p", "news")

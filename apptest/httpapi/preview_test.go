@@ -8,18 +8,18 @@ import (
 )
 
 func TestPreviewAnswerSkipAndSummaries(t *testing.T) {
-	p := NewBacklog(t, 90)
+	p := NewBacklog(t, 390)
 	c, path := serve(t, p.Bob.Node), pathOf(p.Bob)
 	summary := c.want(200, "GET /v1/summaries", "")["summaries"].([]any)[0].(object)
-	equal(t, fmt.Sprint(summary["new"], " ", payload(summary["newest"])), "90 m90")
+	equal(t, fmt.Sprint(summary["new"], " ", payload(summary["newest"])), "390 m390")
 
 	page := c.want(200, "GET "+path+"/preview?limit=2", "")
 	equal(t, payloads(page), payloads(c.want(200, "GET "+path+"/preview?before=end&limit=2", "")))
 	first, last := page["messages"].([]any)[0].(object), page["messages"].([]any)[1].(object)
-	equal(t, payloads(c.want(200, fmt.Sprintf("GET %s/preview?limit=1&before=%s", path, first["position"]), "")), "m88")
-	equal(t, payloads(c.want(200, fmt.Sprintf("GET %s/preview?after=%s&follow=true", path, first["position"]), "")), "m90")
+	equal(t, payloads(c.want(200, fmt.Sprintf("GET %s/preview?limit=1&before=%s", path, first["position"]), "")), "m388")
+	equal(t, payloads(c.want(200, fmt.Sprintf("GET %s/preview?after=%s&follow=true", path, first["position"]), "")), "m390")
 	equal(t, payloads(c.want(200, fmt.Sprintf("GET %s/preview?after=%s", path, last["position"]), "")), "")
-	equal(t, payload(c.want(200, fmt.Sprintf("GET %s/preview/%s", path, last["id"]), "")), "m90")
+	equal(t, payload(c.want(200, fmt.Sprintf("GET %s/preview/%s", path, last["id"]), "")), "m390")
 	c.want(200, fmt.Sprintf("POST %s/messages?answers=%s", path, last["id"]), "an answer")
 
 	c.want(404, "GET "+path+"/preview/7-0000000000000000000000000000000000000000", "")

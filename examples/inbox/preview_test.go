@@ -15,14 +15,14 @@ func TestTheNewestMessagesComeWithTheirQuestionsBeforeTheInboxHasAny(t *testing.
 	p.Bob.Stop()
 	node, _ := serve(t, p.Bob.Dir)
 	node.Sleep()
-	question := p.Ann.Say("the question")
+	question := p.Ann.Say(append(Numbered(1, 300), "the question")...)
 	p.Ann.Keep(append(Numbered(1, 60), fmt.Sprintf(`{"text": "yes", "reply_to": "%v"}`, question))...)
 	database, channel := filepath.Join(t.TempDir(), "inbox.db"), p.Ann.ID().String()
 	run := func(arguments ...string) string {
 		return string(Must(exec.CommandContext(Context(t), "python3", append([]string{"inbox.py", p.Bob.Dir, database}, arguments...)...).Output()))
 	}
 
-	if got := run("summaries"); !strings.HasPrefix(got, channel+" 62 ") || !strings.Contains(got, "yes") {
+	if got := run("summaries"); !strings.HasPrefix(got, channel+" 362 ") || !strings.Contains(got, "yes") {
 		t.Errorf("the summaries are %q", got)
 	}
 	lines := strings.Split(strings.TrimSpace(run("newest", channel)), "\n")

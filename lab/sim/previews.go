@@ -146,11 +146,7 @@ func (p *previewer) previewAny(mono.Time) {
 // call makes a call that uses the network even while the phone sleeps, and gives it up after a time.
 func (p *previewer) call(s *seat, start func() (stop func())) {
 	m, channel := p.m, s.channel
-	if m.muted { // the system has cut the sleeping app off, so it must wake
-		m.sleeper.Rouse(m.stepAt)
-		m.sleeper.endNap(m.stepAt, false)
-		m.sleeper.cue()
-	}
+	m.muted = false // the user has opened the app, which has yet to wake its node
 	stop := start()
 	m.settle()
 	m.at(m.clock.Add(previewPatience), func(mono.Time) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type relay struct {
 	keeper netip.AddrPort
 	// lines has the *line of each phone, by its address. Other senders lose nothing.
 	lines *sync.Map
+	// all holds the fleet's relays. Keepers must see each other at their listed addresses.
+	all []*relay
 }
 
 func listen() (*net.UDPConn, error) {
@@ -61,6 +64,9 @@ func (r *relay) run() {
 		size, from, err := r.conn.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
+		}
+		if at := slices.IndexFunc(r.all, func(other *relay) bool { return other.keeper == from }); at >= 0 {
+			ports[from] = r.all[at].conn
 		}
 		if ports[from] == nil {
 			if ports[from], err = listen(); err != nil {

@@ -87,7 +87,7 @@ func newWorld(dir string, channels, messages int) (*world, error) {
 	}
 	_, operator, _ := ed25519.GenerateKey(nil)
 	list := fleet.Found(listed)
-	token, err := fleet.Admission{Account: "bench", Channels: uint64(channels)}.Sign(operator)
+	token, err := fleet.Admission{Account: "bench", Channels: int64(channels)}.Sign(operator)
 	if err := errors.Join(err, list.Sign(operator)); err != nil {
 		return nil, err
 	}
@@ -102,6 +102,9 @@ func newWorld(dir string, channels, messages int) (*world, error) {
 			return nil, err
 		}
 		w.keepers, r.keeper = append(w.keepers, k), addrOf(conn)
+	}
+	for _, r := range relays {
+		r.all = relays
 		go r.run()
 	}
 	return w, nil

@@ -72,8 +72,10 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 			c.keepOwn(b)
 		}
 	}
-	lacks := func(id wire.ID) bool { return c.held.Lacks(id) && !c.store.MayHaveTrimmed(id) && c.Unconfirmed(id) == nil }
-	waivers := boundary.Waivers(lacks, c.seen.Shown)
+	lacks := func(id wire.ID) bool {
+		return c.held.Lacks(id) && c.Unconfirmed(id) == nil
+	}
+	waivers := boundary.Waivers(c.store.FetchFrom(), lacks, c.seen.Shown)
 	if err := c.store.ReadFault(); err != nil || len(waivers) == 0 { // what seems to be lacking may be here
 		done(err)
 		return

@@ -129,6 +129,9 @@ func (h *Horizon) IgnoresCites(b *wire.Bundle) bool {
 	if !h.skips(b) {
 		return false
 	}
+	if h.store.SkippedOver(b.ID) { // the app has declined all that it follows
+		return true
+	}
 	if !b.Solo() || h.store.Old(b) || h.store.Waived().Cut.Names(&b.Messages[0]) || h.endsLimitedStretch(b) {
 		return true
 	}

@@ -112,16 +112,19 @@ func ReadBoundary(r *wire.Reader, previewed []wire.ID) Boundary {
 
 // Waivers returns what a member must store in order to skip the older part, or nil if it lacks nothing of that.
 // The messages that its app was shown become gaps of their own, which it fetches with the news.
-func (b *Boundary) Waivers(lacks, shown func(wire.ID) bool) []store.Waiver {
-	gaps := slices.DeleteFunc(ascending(slices.Concat(b.Edge, b.Previewed)), func(id wire.ID) bool { return !lacks(id) })
-	if len(gaps) == 0 {
+//
+// Under the height floor the member has trimmed or skipped the history already. It cannot tell there which IDs it has had, so those are no reason to skip.
+func (b *Boundary) Waivers(floor uint64, lacks, shown func(wire.ID) bool) []store.Waiver {
+	previewed := slices.DeleteFunc(slices.Clone(b.Previewed), func(id wire.ID) bool { return id.Height < floor })
+	gaps := slices.DeleteFunc(ascending(slices.Concat(b.Edge, previewed)), func(id wire.ID) bool { return !lacks(id) })
+	if len(gaps) == 0 || gaps[len(gaps)-1].Height < floor {
 		return nil
 	}
 	top := gaps[len(gaps)-1].Height
 	skipped := store.Waiver{Reason: store.SkippedAhead, Cut: b.Cut.Capped(top), Floor: top + 1, SkipUnder: top + 1, LateUnder: min(top+1, b.LateUnder)}
 	wanted := store.Waiver{Reason: store.Previewed}
 	for _, id := range gaps {
-		if shown(id) {
+		if shown(id) && id.Height >= floor {
 			wanted.Gaps = append(wanted.Gaps, id)
 		} else {
 			skipped.Gaps = append(skipped.Gaps, id)
