@@ -43,7 +43,11 @@ type Previewing struct {
 func (d dice) previews(s *scenario.Scenario, chaos *Chaos) {
 	chaos.Previewing = Previewing{
 		Previews: 1 + d.IntN(8), PreviewShare: d.scale(0.05, 1),
-		Skips: sometimes(d, 0.6, d.scale(0.15, 0.7)), SkipBehind: sometimes(d, 0.5, int(d.scale(20, 200))),
+		Skips: sometimes(d, 0.7, d.scale(0.25, 0.9)), SkipBehind: sometimes(d, 0.5, int(d.scale(20, 200))),
+	}
+	if c := &s.Channels[0]; chaos.Skips > 0 && !c.Owned && c.Backlog == 0 && d.chance(0.5) { // a newcomer then has something to skip
+		c.Backlog = int(d.scale(60, 400))
+		s.Faults = append(s.Faults, scenario.Fault{Kind: scenario.Join, At: d.span(s.Duration/20, s.Duration/2), Count: 1 + s.Participants/4})
 	}
 	if s.Sleep.Share == 0 && chaos.Leaves == 0 && d.chance(0.7) {
 		s.Sleep = scenario.Sleep{Share: d.scale(0.3, 0.9), LookEvery: s.Duration, AwakeFor: upTo(d.span(time.Second, 8*time.Second)), ColdShare: d.Float64() / 2}
@@ -112,6 +116,10 @@ func (p *previewer) previewAny(mono.Time) {
 	}
 	s := &m.seats[p.rng.IntN(len(m.seats))]
 	if !m.canAct(s) {
+		return
+	}
+	if p.skips && p.rng.IntN(2) == 0 { // with no preview first, a skip leaves out more
+		p.skip(s)
 		return
 	}
 	asked := preview.Request{Span: preview.Newest, Limit: 1 + p.rng.IntN(60), Bytes: preview.MaxPageBytes}

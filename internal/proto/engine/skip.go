@@ -66,12 +66,6 @@ func (c *Channel) checkSkip() error {
 }
 
 func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
-	// The bundles that would have brought these back may be among those that are skipped.
-	for _, b := range slices.Collect(c.outbox.Unlogged) {
-		if c.Kept(b.ID) && !c.holds(b.ID) {
-			c.keepOwn(b)
-		}
-	}
 	lacks := func(id wire.ID) bool {
 		return c.held.Lacks(id) && c.Unconfirmed(id) == nil
 	}
@@ -80,6 +74,7 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 		done(err)
 		return
 	}
+	c.logOwnUnder(waivers[len(waivers)-1].Floor) // those that can enter the log now get no mark
 	for _, w := range waivers {
 		c.store.Waive(w)
 	}
@@ -87,9 +82,29 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 	c.writer.After(done)
 }
 
+// logOwnUnder delivers or parks the member's saved messages under a height. The bundles that would have brought them back may be
+// skipped, and their answers must not get into the log first.
+func (c *Channel) logOwnUnder(height uint64) {
+	for _, b := range slices.Collect(c.outbox.Unlogged) {
+		if b.ID.Height < height && !c.holds(b.ID) {
+			c.keepOwn(b)
+		}
+	}
+}
+
+// resumeSkip is for a start, which may have come between the commit of a skip and that of those messages.
+func (c *Channel) resumeSkip() {
+	if slices.ContainsFunc(c.store.Gaps(), c.store.SkippedOver) {
+		c.logOwnUnder(c.store.Waived().SkipUnder)
+	}
+}
+
 // skippedAhead follows each waiver that takes effect.
 func (c *Channel) skippedAhead(w store.Waiver) {
-	if w.Reason == store.SkippedAhead && c.visitor != nil {
+	if w.Reason != store.SkippedAhead {
+		return
+	}
+	if c.logOwnUnder(w.Floor); c.visitor != nil {
 		c.visitor.SkippedAhead(c.now())
 	}
 }

@@ -115,8 +115,7 @@ func ReadBoundary(r *wire.Reader, previewed []wire.ID) Boundary {
 //
 // Under the height floor the member has trimmed or skipped the history already. It cannot tell there which IDs it has had, so those are no reason to skip.
 func (b *Boundary) Waivers(floor uint64, lacks, shown func(wire.ID) bool) []store.Waiver {
-	previewed := slices.DeleteFunc(slices.Clone(b.Previewed), func(id wire.ID) bool { return id.Height < floor })
-	gaps := slices.DeleteFunc(ascending(slices.Concat(b.Edge, previewed)), func(id wire.ID) bool { return !lacks(id) })
+	gaps := slices.DeleteFunc(ascending(slices.Concat(b.Edge, b.Previewed)), func(id wire.ID) bool { return !lacks(id) })
 	if len(gaps) == 0 || gaps[len(gaps)-1].Height < floor {
 		return nil
 	}

@@ -130,8 +130,11 @@ func (s *Seen) Stored(id wire.ID) bool {
 // Shown reports whether id is among the last MaxShown messages that were previewed.
 func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] }
 
-// Lacking returns up to MaxIDs of the previewed messages and heads that the log lacks.
+// Lacking returns up to MaxIDs IDs that the log lacks: the heads that the member's messages cite or will cite, and then the
+// previewed messages above what it has trimmed or skipped, latest first.
 func (s *Seen) Lacking() []wire.ID {
-	ids := ascending(slices.DeleteFunc(slices.Concat(s.order, s.heads, s.cited), s.log.Has))
-	return ids[max(0, len(ids)-MaxIDs):]
+	shown := slices.DeleteFunc(slices.Clone(s.order), func(id wire.ID) bool { return id.Height < s.log.FetchFrom() })
+	slices.Reverse(shown)
+	ids := slices.DeleteFunc(slices.Concat(s.cited, s.heads, shown), s.log.Has)
+	return ids[:min(len(ids), MaxIDs)]
 }
