@@ -1,13 +1,10 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/cut"
-	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/proto/preview"
@@ -200,13 +197,4 @@ func (c *Channel) previewedDeps(payload int) ([]wire.ID, error) {
 func (c *Channel) awaitsPreviewed() bool {
 	v := c.visitor
 	return v != nil && (c.onVisit || c.fed) && c.seen.Ahead() && v.Deposits() && !v.Stuck() && (v.Pulling() || !v.Current() && !v.Idle())
-}
-
-// pastBefore is the Past of a preview.Log.
-func (c *Channel) pastBefore(before store.Position) (cut.Cut, uint64, error) {
-	if c.cutting {
-		return cut.Cut{}, 0, errors.New("the log is being cut back")
-	}
-	past, err := c.horizon.Past(frame.CutAtMeeting, before)
-	return past.Cut, past.LateUnder, err
 }

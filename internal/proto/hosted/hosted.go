@@ -8,7 +8,6 @@ import (
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -86,8 +85,6 @@ type Config struct {
 	Store   *store.Store
 	Guard   *owned.Guard
 	Roll    *roll.Keeper
-	// Past is that of a preview.Log.
-	Past func(before store.Position) (cut.Cut, uint64, error)
 	// MemberID returns the ID that a folder has in the channel.
 	MemberID func(wire.Key, link.Device, link.Folder) link.MemberID
 }

@@ -25,7 +25,7 @@ const (
 //
 //	cut | late under | count, IDs (edge) | a bit for each previewed ID
 type Boundary struct {
-	// Cut covers its messages, but perhaps not all under the height LateUnder.
+	// Cut covers the messages that the keeper has had. They may follow others, under the height LateUnder.
 	Cut       cut.Cut
 	LateUnder uint64
 	// Edge holds, in ascending order, its heads and whatever else the newer part cites of it.
@@ -58,11 +58,12 @@ func (l *Log) Split(previewed []wire.ID) ([]byte, error) {
 		edge = append(append(edge, b.Cites...), b.Contents.Messages...)
 	}
 	edge = slices.DeleteFunc(ascending(edge), func(id wire.ID) bool { return !older(id) })
-	past, lateUnder, err := l.Past(first)
+	// A cut that the keeper has borrowed may cover messages that none of its heads follows, and no gap would stand for those.
+	past, _, err := l.Store.Present(first, 0)
 	if err != nil {
 		return nil, err
 	}
-	answer := wire.AppendIDs(binary.AppendUvarint(past.Append(nil), lateUnder), edge)
+	answer := wire.AppendIDs(binary.AppendUvarint(past.Append(nil), l.Store.WholeFrom()), edge)
 	answer = appendSubset(answer, previewed, func(id wire.ID) bool { return l.Store.Had(id) && older(id) })
 	return answer, errors.Join(l.Store.CheckSettled(), l.Store.ReadFault())
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store"
@@ -32,8 +31,6 @@ type Log struct {
 	Store *store.Store
 	// Records is nil in an open channel.
 	Records Records
-	// Past returns the cut of all that precedes the record with the entry at a position, and the height under which that cut may be incomplete.
-	Past func(before store.Position) (c cut.Cut, lateUnder uint64, err error)
 }
 
 func (l *Log) state() State {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/folder"
-	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/holdings/holdingstest"
 	"kestrel.example/skein/internal/store"
@@ -22,12 +21,7 @@ func extend(m *holdingstest.Member, count int, deps ...wire.ID) (ids []wire.ID) 
 	return ids
 }
 
-func logOf(m *holdingstest.Member) *Log {
-	return &Log{Store: m.Store, Past: func(before store.Position) (cut.Cut, uint64, error) {
-		c, _, err := m.Store.Present(before, 0)
-		return c, 0, err
-	}}
-}
+func logOf(m *holdingstest.Member) *Log { return &Log{Store: m.Store} }
 
 func TestACountIncludesALowMessageThatTheKeeperLoggedEarly(t *testing.T) {
 	keeper := holdingstest.New(t)

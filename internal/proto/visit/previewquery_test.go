@@ -29,15 +29,16 @@ type previewKeeper struct {
 
 // previewFleet answers a query's calls, in the order of its seats.
 type previewFleet struct {
-	t       *testing.T
-	secret  wire.Secret
-	list    *fleet.List
-	keepers [fleet.Seats]previewKeeper
-	chain   []*wire.Bundle
-	calls   []*session.Call
-	made    int
-	now     mono.Time
-	jobs    offload.Queue
+	Sessions // a query needs only the methods below
+	t        *testing.T
+	secret   wire.Secret
+	list     *fleet.List
+	keepers  [fleet.Seats]previewKeeper
+	chain    []*wire.Bundle
+	calls    []*session.Call
+	made     int
+	now      mono.Time
+	jobs     offload.Queue
 }
 
 // newPreviewFleet gives each keeper the first so many messages of one chain.
@@ -77,8 +78,6 @@ func (f *previewFleet) Call(_ mono.Time, call *session.Call) {
 	f.calls, f.made = append(f.calls, call), f.made+1
 }
 func (f *previewFleet) Failing(server session.Server) bool { return f.keeperAt(server).silent }
-func (f *previewFleet) Connected(session.Server) bool      { return true }
-func (f *previewFleet) Trip() time.Duration                { return 0 }
 func (f *previewFleet) Papers() Papers                     { return nil }
 func (f *previewFleet) NewerList(fleet.Keeper)             {}
 
