@@ -73,7 +73,7 @@ type previewRecord struct {
 
 // newPreviewer returns nil in a run with no previews.
 func newPreviewer(m *member, c Previewing) *previewer {
-	if c.Previews == 0 {
+	if c == (Previewing{}) {
 		return nil
 	}
 	s := m.run.scenario

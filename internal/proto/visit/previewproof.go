@@ -169,7 +169,9 @@ func (q *Query) askConfirmation(now mono.Time, seat int, ids []wire.ID) {
 		q.heard(seat, answer.State)
 		had := q.words[seat].had
 		for _, id := range ids {
-			had[id] = had[id] // it has now been asked
+			if _, known := had[id]; !known {
+				had[id] = false
+			}
 		}
 		for _, id := range answer.Had {
 			had[id] = true

@@ -25,7 +25,9 @@ export const farBehind = (channel) => Boolean(channel.fleet) && channel.catching
 
 class Preview {
   #abort = new AbortController();
+  /** @type {Channel} */
   #channel;
+  /** @type {string} */
   #self;
   /** @type {{message: Message, row: HTMLElement, question?: Message}[]} */
   #rows = [];
