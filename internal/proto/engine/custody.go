@@ -99,6 +99,7 @@ func (c *Channel) committedCustody(count int) {
 		c.guest.Saved(b.ID)
 		c.emit(Event{Kind: Saved, ID: b.ID})
 	}
+	c.seen.Committed()
 	c.returns.Review(c.now())
 	c.applyWaivers()
 	c.settled()

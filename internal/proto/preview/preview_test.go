@@ -95,7 +95,10 @@ func TestHeadsAreCitedOnlyOnceTheyAreStored(t *testing.T) {
 	for _, b := range []*wire.Bundle{first, second, third} {
 		m.Take(b)
 	}
-	want("once the log has them")
+	seen.Committed()
+	if want("once the log has them"); len(m.Settings.Previewed) > 0 {
+		t.Errorf("the settings still hold %v", m.Settings.Previewed)
+	}
 }
 
 func TestHistoryThatHasFilledAHoleGoesBeforeItsAnswers(t *testing.T) {

@@ -107,13 +107,24 @@ func (s *Seen) Noted() []wire.ID {
 
 // Saved takes each of the member's messages once it is on disk. Later ones follow it, so they need not cite the same heads.
 func (s *Seen) Saved(b *wire.Bundle) {
-	s.cited = slices.DeleteFunc(s.cited, s.log.Had)
 	s.heads = slices.DeleteFunc(s.heads, func(id wire.ID) bool {
 		if b.Covers(id) {
 			s.cited = append(s.cited, id)
 		}
 		return b.Covers(id)
 	})
+}
+
+// Committed drops the heads that have served their purpose. Once retention had made the log forget one, it would seem to be lacking again.
+func (s *Seen) Committed() {
+	sent := len(s.cited) > 0 && len(s.log.Outbox()) == 0
+	if sent {
+		s.cited = nil
+	}
+	if sent || slices.ContainsFunc(s.settings.Previewed, s.log.Had) {
+		s.heads, s.cited = s.Heads(), slices.DeleteFunc(s.cited, s.log.Had)
+		s.store()
+	}
 }
 
 // Ahead reports whether a saved message follows a preview that the log has yet to reach.
