@@ -22,7 +22,7 @@ import (
 // In a quiet channel two keepers name the same heads and records in the first step, so there is only one round trip.
 
 // bodyWait is how long a summary waits for the one keeper that it has asked for the message, once the other two have answered.
-const bodyWait = 250 * time.Millisecond
+const bodyWait = 450 * time.Millisecond
 
 // ErrOldKeepers means that two of a channel's keepers do not know previews.
 var ErrOldKeepers = errors.New("the keepers run an earlier release, which has no previews, skips or summaries")
