@@ -27,7 +27,8 @@ const (
 // Senders take turns. One that had nothing to send until just now, such as a live follower or a phone that is only a
 // little behind, goes before those with a backlog.
 type Server struct {
-	budget flow.Limit
+	budget  flow.Limit
+	yielder yielder
 	// spent counts all bytes against the budget, and charged those that were sent outside any stream.
 	spent, charged flow.Bucket
 	// fresh and backlogged hold the senders that wait only for their turn, and timers those that wait for a time.
@@ -132,7 +133,7 @@ func (s *Server) Flush(now mono.Time) {
 			}
 		}
 		sender := s.next(now)
-		if !sender.backlog { // a short read leaves whole, as the answer to a call would
+		if !sender.backlog && s.yielder.rate == 0 { // a short read leaves whole, unless that could fill a phone's uplink
 			turn = maxRun
 		}
 		sender.queued = false

@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/visit"
 )
 
 // In a busy channel the first live seat packs all deposits, so that the log is one chain and each message is in it once. The
@@ -34,8 +35,10 @@ const (
 	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
-	// Such messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
-	forwardEvery, forwardBytes = 500 * time.Millisecond, 128 << 10
+	// When an earlier seat comes back, visitors take up to handOver to call it again.
+	handOver = 15 * time.Second
+	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
+	forwardEvery, forwardBytes = 100 * time.Millisecond, 128 << 10
 )
 
 // Publisher is what a Packer needs of its channel.
@@ -63,13 +66,16 @@ type Packer struct {
 	forwardAt mono.Time
 	// The keeper does not count as the first live seat before leadsFrom.
 	leadsFrom mono.Time
+	// Until handsOverUntil it forwards all deposits that it does not pack.
+	handsOverUntil mono.Time
 }
 
 type deposit struct {
 	*wire.Bundle
 	// at is when it came, or was forwarded.
-	at        mono.Time
-	forwarded bool
+	at mono.Time
+	// unshared is true if no sibling was sent it.
+	forwarded, unshared bool
 }
 
 // Turn is what decides when a keeper packs.
@@ -115,7 +121,11 @@ func (p *Packer) Leads(now mono.Time, acts bool, lag time.Duration) bool {
 	if !acts {
 		p.leadsFrom = now.Add(lagSlack * lag)
 	}
-	return acts && now >= p.leadsFrom
+	leads := acts && now >= p.leadsFrom
+	if leads {
+		p.handsOverUntil = now.Add(handOver)
+	}
+	return leads
 }
 
 // Add takes a visitor's messages.
@@ -123,9 +133,10 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
 		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
 	}
+	unshared := visit.GoesToOne(messages)
 	for _, b := range messages {
 		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
-			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{Bundle: b, at: now}), true
+			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{Bundle: b, at: now, unshared: unshared}), true
 		}
 	}
 }
@@ -203,7 +214,7 @@ func (p *Packer) takePassedBy(now mono.Time, turn Turn) (messages []*wire.Bundle
 	}
 	bytes := 0
 	for i := range p.unpacked {
-		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && p.passed(turn, *d) {
+		if d := &p.unpacked[i]; !d.forwarded && bytes < forwardBytes && (d.unshared || now < p.handsOverUntil || p.passed(turn, *d)) {
 			d.at, d.forwarded, p.forwardAt = now, true, now.Add(forwardEvery)
 			messages, bytes = append(messages, d.Bundle), bytes+len(d.Raw)
 		}

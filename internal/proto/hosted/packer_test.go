@@ -160,3 +160,40 @@ func TestABacklogThatOnlyOneKeeperHasIsPackedThoughItsSiblingsStayAtWork(t *test
 		}
 	}
 }
+
+func TestALaterSeatForwardsWhatThePackerLacksBeforeItPacksIt(t *testing.T) {
+	k := &keeper{Member: holdingstest.New(t)}
+	missed := k.Write()
+	k.Add(0, []*wire.Bundle{missed})
+	var forwarded []*wire.Bundle
+	var now mono.Time
+	for ; len(k.packed) == 0 && now < mono.Time(10*time.Second); now = now.Add(100 * time.Millisecond) {
+		other := k.Write()
+		k.Add(now, []*wire.Bundle{other})
+		k.Take(other)
+		forwarded = append(forwarded, k.Tick(now, hosted.Turn{Seat: 1}, k)...)
+	}
+	if want := []*wire.Bundle{missed}; !slices.Equal(forwarded, want) || !slices.Equal(k.packed, want) || now < mono.Time(2*time.Second) {
+		t.Errorf("it forwards %d messages, and has packed %d after %v", len(forwarded), len(k.packed), now.Sub(0))
+	}
+}
+
+func TestALateSeatLeadsOnlyAfterALongSilence(t *testing.T) {
+	var p hosted.Packer
+	p.Leads(0, false, time.Second)
+	if p.Leads(mono.Time(2*time.Second), true, time.Second) || !p.Leads(mono.Time(10*time.Second), true, time.Second) {
+		t.Error("a lag of 1 s is to excuse a silence of 2 s, and not one of 10 s")
+	}
+}
+
+func TestASeatThatHasJustLedForwardsItsDepositsAtOnce(t *testing.T) {
+	k := &keeper{Member: holdingstest.New(t)}
+	k.Leads(0, true, 0)
+	forwards := func(at time.Duration) int {
+		k.Add(mono.Time(at), []*wire.Bundle{k.Write()})
+		return len(k.Tick(mono.Time(at), hosted.Turn{Seat: 1, Behind: true}, k))
+	}
+	if soon, later := forwards(time.Second), forwards(time.Minute); soon != 1 || later != 0 {
+		t.Errorf("it forwards %d deposits after a second, and %d after a minute", soon, later)
+	}
+}
