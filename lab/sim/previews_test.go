@@ -7,12 +7,10 @@ func TestDrawnSeedsWithPreviews(t *testing.T) {
 }
 
 func TestASkippersOwnMessageEntersItsLogBeforeItsAnswers(t *testing.T) {
-	t.Parallel()
 	trySeed(t, Drawing{Size: 1, Brief: true, Previews: true, MockCiphers: true}, 3013)
 }
 
 func TestASkipCoversNothingThatItsKeeperHasOnlyHeardOf(t *testing.T) {
-	t.Parallel()
 	trySeed(t, Drawing{Size: 1, Brief: true, Previews: true, MockCiphers: true}, 3015)
 }
 
