@@ -29,7 +29,7 @@ func TestDocsProgramBuildsFromAGitURLAndAnswers(t *testing.T) {
 			t.Fatalf("%v: %s\n%s", err, script, out)
 		}
 	}
-	shell(".", `cp -R go.mod go.sum *.go internal lab tunnel webpush "$REPOSITORY" && cd "$REPOSITORY"
+	shell(".", `cp -R go.mod go.sum *.go files internal lab tunnel webpush "$REPOSITORY" && cd "$REPOSITORY"
 		git init -q && git add . && git -c user.name=test -c user.email=test@example.org -c commit.gpgsign=false commit -qm all`)
 	Check(os.WriteFile(filepath.Join(app, "main.go"), []byte(block("api.md", "go")), 0o600))
 	shell(app, "git init -q && go mod init example.org/bot\n"+block("embedding.md", "sh")+"go build -trimpath")

@@ -30,6 +30,7 @@ type commands struct {
 	Introducer introducerCommand `cmd:"" help:"Run a public node that helps members behind NAT to meet."`
 	Keeper     keeperCommand     `cmd:"" help:"Run a server that holds channels for phones that sleep."`
 	Fleet      fleetCommand      `cmd:"" help:"Make and change a fleet of keepers."`
+	Signer     signerCommand     `cmd:"" help:"Run a server that presigns S3 URLs for attachments."`
 }
 
 func main() {

@@ -47,6 +47,12 @@ var statusOfCode = map[string]int{
 	"full":             http.StatusInsufficientStorage,
 	"damaged":          http.StatusServiceUnavailable,
 	"closed":           http.StatusServiceUnavailable,
+
+	"no_file_store":          http.StatusNotImplemented,
+	"file_damaged":           http.StatusBadGateway,
+	"file_refused":           http.StatusBadGateway,
+	"host_not_allowed":       http.StatusBadGateway,
+	"file_store_unavailable": http.StatusBadGateway,
 }
 
 func problemOf(err error) (status int, p problem) {

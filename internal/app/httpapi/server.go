@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"kestrel.example/skein"
+	attachments "kestrel.example/skein/files"
 	"kestrel.example/skein/internal/app/metrics"
 	"kestrel.example/skein/internal/app/view"
 )
@@ -22,6 +23,8 @@ type server struct {
 	node  *skein.Node
 	token string
 	log   *slog.Logger
+
+	attachments *attachments.Client // nil without an object store
 }
 
 // handler writes a reply, or returns an error before it has written anything.
@@ -77,6 +80,9 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/channels/{channel}/redactions":           s.in(redact),
 		"POST /v1/channels/{channel}/verdicts":             s.in(judge),
 
+		"POST /v1/files":      s.putFile,
+		"GET /v1/files/{ref}": s.getFile,
+
 		"GET /metrics": func(w http.ResponseWriter, r *http.Request) error {
 			scrape.ServeHTTP(w, r)
 			return nil
@@ -85,8 +91,11 @@ func (s *server) routes() map[string]handler {
 }
 
 // New returns the API of node, for clients that show token.
-func New(node *skein.Node, token string, log *slog.Logger) http.Handler {
+func New(node *skein.Node, token string, log *slog.Logger, options ...Option) http.Handler {
 	s := &server{node: node, token: token, log: log}
+	for _, option := range options {
+		option(s)
+	}
 	mux := http.NewServeMux()
 	for pattern, h := range s.routes() {
 		mux.Handle(pattern, s.guarded(h))

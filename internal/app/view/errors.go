@@ -3,8 +3,10 @@ package view
 import (
 	"context"
 	"errors"
+	"syscall"
 
 	"kestrel.example/skein"
+	"kestrel.example/skein/files"
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/net/fallback"
 	"kestrel.example/skein/internal/store/disk"
@@ -20,6 +22,9 @@ var (
 
 // ErrSetAside means that a channel cannot be used, since its files could not be opened.
 var ErrSetAside = errors.New("the channel is set aside")
+
+// ErrNoFileStore means that the node was started without an object store for attachments.
+var ErrNoFileStore = errors.New("the node has no file store")
 
 // kinds is searched in order, since some errors are also others.
 var kinds = []struct {
@@ -62,6 +67,15 @@ var kinds = []struct {
 	{disk.ErrFull, "full"},
 	{skein.ErrDamaged, "damaged"},
 	{skein.ErrClosed, "closed"},
+	{ErrNoFileStore, "no_file_store"},
+	{files.ErrBadRef, "bad_request"},
+	{files.ErrTooLarge, "too_large"},
+	{files.ErrMissing, "not_found"},
+	{files.ErrDamaged, "file_damaged"},
+	{files.ErrRefused, "file_refused"},
+	{files.ErrHostNotAllowed, "host_not_allowed"},
+	{files.ErrUnavailable, "file_store_unavailable"},
+	{syscall.ENOSPC, "full"},
 	{context.Canceled, "closed"},
 }
 

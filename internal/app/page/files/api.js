@@ -7,7 +7,8 @@ import { clip, legible } from "./dom.js";
 const TIMEOUT_MS = 10_000;
 const NAME_WIDTH = 32;
 
-async function request(method, path, { headers, signal, body, shown, sending }) {
+/** Makes a request with no time limit, and returns its response. */
+export async function request(method, path, { headers, signal, body, shown, sending }) {
   shown ??= await pass(signal);
   sending?.();
   const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${shown}` } });

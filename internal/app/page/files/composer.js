@@ -1,6 +1,7 @@
 // The composer. It always holds the draft of one channel, which is stored at each keystroke and shared by all tabs.
 
 import { call } from "./api.js";
+import { attach } from "./attachments.js";
 import { $, isolated, legible, list, nameOf } from "./dom.js";
 import { report } from "./errors.js";
 import { drafts, unsent } from "./kept.js";
@@ -103,6 +104,17 @@ export function startComposer(node, sent) {
     } catch (error) {
       report(error);
     }
+  };
+  $("attach").onclick = () => $("file").click();
+  $("file").onchange = () => {
+    const { channel, title } = draft; // the user may turn to another channel during the upload
+    for (const file of [...$("file").files]) {
+      attach(file, (text) => {
+        submit({ channel, title, text, answers: "", quote: "", key: crypto.randomUUID() }, ownName(), node());
+        sent();
+      });
+    }
+    $("file").value = "";
   };
   addEventListener("storage", ({ key }) => (key === "name" || key === `draft:${draft?.channel}`) && restore());
   addEventListener("pageshow", ({ persisted }) => persisted && restore()); // it heard nothing while away

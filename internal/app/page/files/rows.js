@@ -1,5 +1,6 @@
 // How a message is drawn.
 
+import { contentOf, summaryOf } from "./attachments.js";
 import { answer, rewrite } from "./composer.js";
 import { avatar, button, clip, element, isolated, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
@@ -8,11 +9,11 @@ import { offerRemoval, offerRole } from "./members.js";
 const QUOTE_WIDTH = 80;
 const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
 
-export const quoteOf = (post) => clip(post.text, QUOTE_WIDTH);
+export const quoteOf = (post) => clip(summaryOf(post.text), QUOTE_WIDTH);
 
 export function row(author, post) {
   const heading = element("div", "heading", element("bdi", "who", post.name || "anonymous"), element("span", "key", short(author)));
-  return element("article", "", avatar(author, post.name), element("div", "body", heading, element("p", "", post.text)));
+  return element("article", "", avatar(author, post.name), element("div", "body", heading, element("p", "", contentOf(post.text))));
 }
 
 /** Writes out a time, with its date unless that is today's. */

@@ -1,0 +1,78 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"kestrel.example/skein/internal/format/filesign"
+	"kestrel.example/skein/internal/store/disk"
+)
+
+// partialSuffix follows the name of a download's destination until it is whole.
+const partialSuffix = ".skein-partial"
+
+// Download writes a file to path, and replaces any file there. The path gets the whole verified file, or is left as it was.
+//
+// If Download fails or the process is killed, call it again with the same reference: it fetches only the parts that it lacks.
+func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Progress) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	savedPath := filepath.Join(c.dir, fmt.Sprintf("%x%s", ref.fields.IndexHash, downloadSuffix))
+	for _, name := range []string{savedPath, path + partialSuffix} {
+		unlock, err := c.lock(ctx, name)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
+	x, err := c.fetchIndex(ctx, ref)
+	if err != nil {
+		return err
+	}
+	saved, err := os.OpenFile(savedPath, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	content, err := decrypt(&partReader{ctx: ctx, store: c.store, ref: ref, index: x, saved: saved})
+	if err == nil {
+		err = writeWhole(path, content, progress)
+	}
+	saved.Close()
+	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
+		_ = os.Remove(savedPath) // if it stays, New deletes it later
+	}
+	return err
+}
+
+func writeWhole(path string, content *io.SectionReader, progress Progress) error {
+	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	size := content.Size()
+	for done := int64(0); done < size; done += filesign.PartSize {
+		progress.report(done, size)
+		if _, err := io.CopyN(file, content, min(filesign.PartSize, size-done)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	if err := disk.Peek(filepath.Dir(path)).SyncDir("."); err != nil {
+		return err
+	}
+	progress.report(size, size)
+	return nil
+}

@@ -1,0 +1,137 @@
+// Package presign is the operator's side of package files: an HTTP handler that gives an app's users presigned S3 URLs.
+// It keeps no state, sees no file and no key, and never contacts the object store. Apps do not import it.
+package presign
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"kestrel.example/skein/internal/format/filesign"
+)
+
+// Config configures a signer. Bucket, Credentials and Authorize are required.
+type Config struct {
+	// Bucket is the bucket's URL as clients reach it, with any prefix, such as "https://s3.example.org/chat/files".
+	Bucket string
+	// Region defaults to "us-east-1".
+	Region      string
+	Credentials aws.CredentialsProvider
+	// Authorize decides whether the user behind a request may have an access. The client gets status 403 and the error's text.
+	Authorize func(*http.Request, Access) error
+	// MaxSize is the largest file to accept, in bytes. The default is 1 GiB, and the most is 16 GiB.
+	MaxSize int64
+}
+
+// Access is what a client asks to do with one object.
+type Access struct {
+	// File is the file's ID, as files.Ref.ID returns it.
+	File string
+	// WriteBytes is how many bytes the client will write, or 0 if it reads. Add these up to enforce a quota.
+	WriteBytes int64
+}
+
+const (
+	// lifetime is how long a URL works. Clients ask for each just before they use it.
+	lifetime   = 15 * time.Minute
+	maxRequest = 4 << 10
+)
+
+var fileID = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
+type handler struct {
+	Config
+	bucket *url.URL
+	signer *v4.Signer
+}
+
+// New returns a signer. It answers POST requests on any path.
+func New(config Config) (http.Handler, error) {
+	bucket, err := url.Parse(config.Bucket)
+	if err != nil || bucket.Host == "" || bucket.RawQuery != "" || bucket.Scheme != "http" && bucket.Scheme != "https" {
+		return nil, fmt.Errorf("the bucket %q is not a URL like https://s3.example.org/chat", config.Bucket)
+	}
+	if config.Credentials == nil || config.Authorize == nil {
+		return nil, errors.New("a signer needs Credentials and Authorize")
+	}
+	if config.MaxSize < 0 || config.MaxSize > filesign.MaxSize {
+		return nil, fmt.Errorf("the size limit of files is %d, not from 0 to %d", config.MaxSize, int64(filesign.MaxSize))
+	}
+	bucket.Path = cmp.Or(bucket.Path, "/")
+	config.Region, config.MaxSize = cmp.Or(config.Region, "us-east-1"), cmp.Or(config.MaxSize, filesign.DefaultMaxSize)
+	// S3, unlike other AWS services, signs a path that is escaped only once.
+	return &handler{config, bucket, v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })}, nil
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodPost {
+		w.Header().Set("Allow", http.MethodPost)
+		http.Error(w, "a signer takes only POST", http.StatusMethodNotAllowed)
+		return
+	}
+	var request filesign.Request
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&request); err != nil {
+		http.Error(w, "the body is not a request for a URL: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	if status, err := h.check(request); err != nil {
+		http.Error(w, err.Error(), status)
+		return
+	}
+	if err := h.Authorize(r, Access{File: request.File, WriteBytes: request.Length}); err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
+		return
+	}
+	address, err := h.sign(r, request)
+	if err != nil {
+		slog.Error("cannot presign a URL", "error", err)
+		http.Error(w, "the signer cannot sign", http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(filesign.Reply{URL: address}) // a client that has gone can be told nothing
+}
+
+func (h *handler) check(request filesign.Request) (status int, err error) {
+	longest := filesign.MaxEncrypted(h.MaxSize)
+	switch {
+	case !fileID.MatchString(request.File) || request.Part < filesign.Index:
+		return http.StatusBadRequest, errors.New("the file or the part is malformed")
+	case (request.Method == http.MethodGet || request.Method == http.MethodHead) && request.Length == 0:
+		return http.StatusOK, nil
+	case request.Method != http.MethodPut || request.Length < 1 || request.Length > filesign.PartSize:
+		return http.StatusBadRequest, fmt.Errorf("want GET or HEAD with no length, or PUT with a length from 1 to %d", filesign.PartSize)
+	case filesign.FileID(request.Secret).String() != request.File:
+		return http.StatusForbidden, errors.New("only a file's uploader may write it")
+	case request.FileSize > h.MaxSize || request.Part >= filesign.Parts(longest) || request.Part*filesign.PartSize+request.Length > longest:
+		return http.StatusRequestEntityTooLarge, fmt.Errorf("the signer's limit is %d bytes", h.MaxSize)
+	}
+	return http.StatusOK, nil
+}
+
+func (h *handler) sign(r *http.Request, request filesign.Request) (string, error) {
+	credentials, err := h.Credentials.Retrieve(r.Context())
+	if err != nil {
+		return "", err
+	}
+	name := strconv.FormatInt(request.Part, 10)
+	if request.Part == filesign.Index {
+		name = "index"
+	}
+	object := h.bucket.JoinPath(request.File, name)
+	object.RawQuery = "X-Amz-Expires=" + strconv.Itoa(int(lifetime.Seconds()))
+	// The length is signed, so the store refuses a body of another size.
+	unsigned := &http.Request{Method: request.Method, URL: object, Header: http.Header{}, ContentLength: request.Length}
+	address, _, err := h.signer.PresignHTTP(r.Context(), credentials, unsigned, "UNSIGNED-PAYLOAD", "s3", h.Region, time.Now())
+	return address, err
+}

@@ -1,0 +1,106 @@
+package files
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"kestrel.example/skein/internal/format/filesign"
+)
+
+// Put encrypts all of content and uploads it. It returns once the object store has accepted every part.
+//
+// If Put fails or the process is killed, call it again with the same content: it uploads only what the store lacks.
+// After a success, another Put of the same content makes a new file with a new key.
+func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) (Ref, error) {
+	scratch, err := os.CreateTemp(c.dir, "*"+scratchSuffix)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer os.Remove(scratch.Name())
+	hash := sha256.New()
+	size, err := writeStaged(scratch, io.TeeReader(io.LimitReader(watchedReader{content, ctx.Err}, c.maxSize+1), hash))
+	if err := errors.Join(err, scratch.Close()); err != nil {
+		return Ref{}, err
+	}
+	if size > c.maxSize {
+		return Ref{}, fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, c.maxSize)
+	}
+
+	// An upload is named by its content, so a retry finds it and a changed file never resumes it.
+	contentHash := hash.Sum(nil)
+	path := filepath.Join(c.dir, fmt.Sprintf("%x%s", contentHash, uploadSuffix))
+	unlock, err := c.lock(ctx, path)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlock()
+	resuming := stagedHolds(ctx, path, contentHash)
+	if err := ctx.Err(); err != nil {
+		return Ref{}, err
+	}
+	if resuming {
+		err = os.Remove(scratch.Name())
+	} else {
+		err = os.Rename(scratch.Name(), path)
+	}
+	if err != nil {
+		return Ref{}, err
+	}
+	ref, err := c.upload(ctx, path, size, resuming, progress)
+	if err == nil || errors.Is(err, ErrTooLarge) {
+		_ = os.Remove(path) // if it stays, New deletes it later
+	}
+	return ref, err
+}
+
+func (c *Client) upload(ctx context.Context, path string, size int64, resuming bool, progress Progress) (Ref, error) {
+	staged, err := openStaged(path)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer staged.file.Close()
+	x, err := buildIndex(watchedReader{staged.encrypted, ctx.Err}, staged.encrypted.Size())
+	if err != nil {
+		return Ref{}, err
+	}
+	ref := Ref{refFields{ID: filesign.FileID(staged.secret), Key: staged.key, IndexHash: sha256.Sum256(x), Size: size}}
+	put := func(part int64, data []byte) error {
+		request := filesign.Request{Method: http.MethodPut, File: ref.ID(), Part: part, Length: int64(len(data)), FileSize: size, Secret: staged.secret}
+		_, err := c.store.do(ctx, request, data, maxReply)
+		return err
+	}
+
+	// The store is asked what it has, since a local record could name parts that it has deleted since.
+	var part int64
+	parts := filesign.Parts(x.length())
+	for ; resuming && part < parts; part++ {
+		_, err := c.store.do(ctx, filesign.Request{Method: http.MethodHead, File: ref.ID(), Part: part}, nil, 0)
+		if errors.Is(err, ErrMissing) || errors.Is(err, ErrRefused) { // S3 answers 403 for a missing object if the signer may not list
+			break
+		}
+		if err != nil {
+			return Ref{}, err
+		}
+	}
+	for ; part < parts; part++ {
+		progress.report(min(part*filesign.PartSize, max(size-1, 0)), size)
+		data := make([]byte, x.partLength(part)) // not reused, since a transport may read a body after it has returned
+		if _, err := staged.encrypted.ReadAt(data, part*filesign.PartSize); err != nil {
+			return Ref{}, err
+		}
+		if err := put(part, data); err != nil {
+			return Ref{}, err
+		}
+	}
+	if err := put(filesign.Index, x); err != nil {
+		return Ref{}, err
+	}
+	progress.report(size, size)
+	return ref, nil
+}

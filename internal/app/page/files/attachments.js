@@ -1,0 +1,77 @@
+// Attachments. A post whose whole text is a file's reference is shown as that file, and fetched only when the user asks.
+
+import { request } from "./api.js";
+import { $, button, element, list } from "./dom.js";
+import { explain, notify } from "./errors.js";
+
+const REFERENCE = /^skein-file1:([\w-]{96})$/;
+const MAX_BYTES = 50e6; // the page holds a file in memory while it shows it
+const MAX_WIDTH = 1600;
+
+/** Returns the size that a reference states in its last 8 bytes, or undefined if text is not a reference. */
+function sizeOf(text) {
+  const encoded = text.match(REFERENCE)?.[1];
+  if (!encoded) return undefined;
+  const bytes = Uint8Array.from(atob(encoded.replaceAll("-", "+").replaceAll("_", "/")), (c) => c.charCodeAt(0));
+  return Number(new DataView(bytes.buffer).getBigUint64(bytes.length - 8));
+}
+
+const inUnits = (bytes) => (bytes < 1e6 ? `${Math.ceil(bytes / 1e3)} kB` : `${(bytes / 1e6).toFixed(1)} MB`);
+
+/** Returns a post's text, with a description in place of a reference. */
+export const summaryOf = (text) => (sizeOf(text) === undefined ? text : `Attachment (${inUnits(sizeOf(text))})`);
+
+/** Says why a transfer failed. For a message, these codes mean other things. */
+const reasonOf = (error) => ({
+  not_found: "The file is no longer stored.",
+  too_large: "The file is too large.",
+  no_file_store: "This node is not set up for attachments.",
+})[error.code] ?? (typeof error.code === "string" ? explain(error) : "The transfer was cut short.");
+
+/** Draws a picture's pixels on a canvas, so that nothing in the file can run. Any other file is offered for saving. */
+async function present(blob) {
+  const bitmap = await createImageBitmap(blob).catch(() => undefined);
+  if (!bitmap) return Object.assign(element("a", "", "Save the file"), { href: URL.createObjectURL(blob), download: "attachment" });
+  const scale = Math.min(1, MAX_WIDTH / Math.max(bitmap.width, bitmap.height));
+  const [width, height] = [Math.ceil(bitmap.width * scale), Math.ceil(bitmap.height * scale)];
+  const canvas = Object.assign(element("canvas", "picture"), { width, height, role: "img", ariaLabel: "An attached picture" });
+  canvas.getContext("2d").drawImage(bitmap, 0, 0, width, height);
+  bitmap.close();
+  return canvas;
+}
+
+/** Returns what to show for a post's text: the text itself, or a button that fetches its attachment. */
+export function contentOf(text) {
+  if (sizeOf(text) === undefined) return text;
+  if (sizeOf(text) > MAX_BYTES) return `${summaryOf(text)}, which is too large for this page.`;
+  const show = button("attachment", async () => {
+    Object.assign(show, { disabled: true, textContent: "Fetching…" });
+    try {
+      const response = await request("GET", `/files/${text}`, {});
+      show.replaceWith(await present(await response.blob()));
+    } catch (error) {
+      Object.assign(show, { disabled: false, textContent: `${reasonOf(error)} Try again` });
+    }
+  }, summaryOf(text));
+  return show;
+}
+
+const uploads = new Set();
+const showUploads = () => list($("uploads"), [...uploads].map(({ name }) => name), (name) => element("p", "", "Uploading ", element("bdi", "", name), "…"));
+
+/** Stores a file and passes its reference to post. The user can go on writing meanwhile. */
+export async function attach(file, post) {
+  uploads.add(file);
+  showUploads();
+  try {
+    if (file.size > MAX_BYTES) throw Object.assign(new Error(), { code: "too_large" });
+    const response = await request("POST", "/files", { body: file });
+    post((await response.json()).ref);
+  } catch (error) {
+    notify(`Not sent. ${reasonOf(error)}`);
+  }
+  uploads.delete(file);
+  showUploads();
+}
+
+addEventListener("beforeunload", (event) => uploads.size > 0 && event.preventDefault());
