@@ -24,7 +24,7 @@ func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Pr
 		return err
 	}
 	savedPath := filepath.Join(c.dir, fmt.Sprintf("%x%s", ref.fields.IndexHash, downloadSuffix))
-	for _, name := range []string{savedPath, path + partialSuffix} {
+	for _, name := range []string{filepath.Base(savedPath), path} {
 		unlock, err := c.lock(ctx, name)
 		if err != nil {
 			return err

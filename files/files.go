@@ -16,15 +16,12 @@ package files
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 	"time"
 
 	"kestrel.example/skein/internal/format/filesign"
@@ -69,12 +66,11 @@ func (p Progress) report(done, total int64) {
 	}
 }
 
-// Client uploads and downloads files. It is safe for concurrent use. Use one client for each Dir.
+// Client uploads and downloads files. It is safe for concurrent use. Several clients and processes may share a Dir.
 type Client struct {
 	dir     string
 	maxSize int64
 	store   *store
-	busy    sync.Map // from a local path in use to a channel that is closed when it is free
 }
 
 // The files in Dir end in one of these.
@@ -82,6 +78,7 @@ const (
 	scratchSuffix  = ".encrypting"
 	uploadSuffix   = ".upload"
 	downloadSuffix = ".download"
+	lockSuffix     = ".lock"
 )
 
 // abandonAfter is how long an unfinished transfer is kept for a retry.
@@ -106,31 +103,28 @@ func New(config Config) (*Client, error) {
 func (c *Client) deleteAbandoned() error {
 	entries, err := os.ReadDir(c.dir)
 	for _, entry := range entries {
-		suffix := filepath.Ext(entry.Name())
-		info, err := entry.Info()
-		if err != nil || !slices.Contains([]string{scratchSuffix, uploadSuffix, downloadSuffix}, suffix) {
-			continue
-		}
-		if suffix == scratchSuffix || time.Since(info.ModTime()) > abandonAfter {
-			_ = os.Remove(filepath.Join(c.dir, entry.Name())) // a failure only costs disk
+		name := entry.Name()
+		switch filepath.Ext(name) {
+		case lockSuffix:
+			if unlock, _ := tryLock(filepath.Join(c.dir, name)); unlock != nil {
+				unlock()
+			}
+		case scratchSuffix:
+			c.deleteUnused(name)
+		case uploadSuffix, downloadSuffix:
+			if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonAfter {
+				c.deleteUnused(name)
+			}
 		}
 	}
 	return err
 }
 
-// lock waits until no other call uses a local path.
-func (c *Client) lock(ctx context.Context, path string) (unlock func(), err error) {
-	free := make(chan struct{})
-	for {
-		other, taken := c.busy.LoadOrStore(path, free)
-		if !taken {
-			return func() { c.busy.Delete(path); close(free) }, nil
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+// deleteUnused ignores failures, which only cost disk.
+func (c *Client) deleteUnused(name string) {
+	if unlock, _ := tryLock(c.lockFile(name)); unlock != nil {
+		_ = os.Remove(filepath.Join(c.dir, name))
+		unlock()
 	}
 }
 

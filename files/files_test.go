@@ -118,7 +118,7 @@ func TestWithS3(t *testing.T) {
 		"round trips": roundTrips, "ranges": ranges, "progress": progressRises, "damage": damage, "forged references": forgedRefs,
 		"size limits": sizeLimits, "write access": writeAccess, "killed upload": killedUpload, "killed download": killedDownload,
 		"interrupted upload": interruptedUpload, "flaky network": flakyNetwork, "concurrent calls": concurrentCalls,
-		"constant memory": constantMemory, "text during an upload": textDuringUpload,
+		"two clients on one folder": twoClients, "constant memory": constantMemory, "text during an upload": textDuringUpload,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -419,6 +419,50 @@ func concurrentCalls(t *testing.T, s s3test.Server) {
 	}
 	calls.Wait()
 	wantEmpty(t, d.dir)
+}
+
+// twoClients stands for an app and its background worker, which share a folder and may be two processes.
+func twoClients(t *testing.T, s s3test.Server) {
+	d, path := newDevice(t, s), filepath.Join(t.TempDir(), "file")
+	another := func() *device { return newDevice(t, s, func(c *files.Config) { c.Dir = d.dir }) }
+	body, writer := io.Pipe()
+	go func() {
+		Must(writer.Write(content(mib)))
+		another()
+		Must(writer.Write(content(5 * mib)[mib:]))
+		Check(writer.Close())
+	}()
+	if _, err := d.Put(Context(t), body, nil); err != nil {
+		t.Errorf("an upload during the start of another client: %v", err)
+	}
+
+	// The second download begins in the middle of the first, and is cancelled before it has written anything.
+	ref := d.put(t, 5*mib)
+	ctx, cancel := context.WithCancel(Context(t))
+	defer cancel()
+	began, ended := make(chan struct{}), make(chan error)
+	err := d.Download(Context(t), ref, path, func(done, _ int64) {
+		if done != 2*mib {
+			return
+		}
+		go func() {
+			ended <- another().Download(ctx, ref, path, func(done, _ int64) {
+				if done == 0 {
+					close(began)
+					<-ctx.Done()
+				}
+			})
+		}()
+		select {
+		case <-began:
+		case <-time.After(time.Second): // it waits for its turn
+		}
+	})
+	if got, _ := os.ReadFile(path); err != nil || !bytes.Equal(got, content(5*mib)) {
+		t.Errorf("the first download returned %v, and left %d bytes that are not the file", err, len(got))
+	}
+	cancel()
+	<-ended
 }
 
 func constantMemory(t *testing.T, s s3test.Server) {

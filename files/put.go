@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,7 +19,13 @@ import (
 // If Put fails or the process is killed, call it again with the same content: it uploads only what the store lacks.
 // After a success, another Put of the same content makes a new file with a new key.
 func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) (Ref, error) {
-	scratch, err := os.CreateTemp(c.dir, "*"+scratchSuffix)
+	scratchName := rand.Text() + scratchSuffix
+	unlockScratch, err := c.lock(ctx, scratchName) // or another client's New would delete it
+	if err != nil {
+		return Ref{}, err
+	}
+	defer unlockScratch()
+	scratch, err := os.OpenFile(filepath.Join(c.dir, scratchName), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return Ref{}, err
 	}
@@ -35,7 +42,7 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 	// An upload is named by its content, so a retry finds it and a changed file never resumes it.
 	contentHash := hash.Sum(nil)
 	path := filepath.Join(c.dir, fmt.Sprintf("%x%s", contentHash, uploadSuffix))
-	unlock, err := c.lock(ctx, path)
+	unlock, err := c.lock(ctx, filepath.Base(path))
 	if err != nil {
 		return Ref{}, err
 	}
