@@ -189,11 +189,14 @@ type Summary struct {
 	// New counts the messages of other authors that a keeper has and this node's log lacks, without repeats and void or erased ones.
 	// Over 100 it may be an estimate. Add the messages in the log that the user has not read.
 	New int
-	// Newest is the last message to show, as a [Preview] gives it, or nil if the keepers have none.
+	// Newest is the last message to show, as a [Preview] gives it, or nil. It is never void or erased.
 	Newest *Message
 	// Err says why the channel has no summary, as a preview would. The other fields are then zero, but for Channel.
 	Err error
 }
+
+// summaryLookBack is how many messages a summary tries in place of one that turns out to be void or erased.
+const summaryLookBack = 50
 
 // Summary asks the keepers what is new in the channel, and fetches only its newest message.
 func (c *Channel) Summary(ctx context.Context) (Summary, error) {
@@ -203,8 +206,16 @@ func (c *Channel) Summary(ctx context.Context) (Summary, error) {
 		s.Err = err
 		return s, err
 	}
-	if newest := c.mark(convert(reply.Entries, c.entry)); len(newest) > 0 {
-		s.Newest = &newest[0]
+	hidden := func(m Message) bool { return m.Void || m.Erased }
+	newest := c.mark(convert(reply.Entries, c.entry))
+	if len(newest) > 0 && hidden(newest[0]) { // its keeper had yet to hear of the ban or the redaction
+		if newest, err = c.Preview().Before(ctx, newest[0].Position, summaryLookBack); err != nil {
+			s.Err = err
+			return s, err
+		}
+	}
+	if newest = slices.DeleteFunc(newest, hidden); len(newest) > 0 {
+		s.Newest = &newest[len(newest)-1]
 	}
 	s.New = reply.New
 	return s, nil

@@ -256,6 +256,20 @@ func TestSummariesCountWhatTheLogsLack(t *testing.T) {
 	}
 }
 
+// A keeper cannot tell that a message does not decrypt, just as one that lags cannot tell that it is redacted.
+func TestASummaryPassesOverWhatOnlyTheMemberKnowsToBeVoid(t *testing.T) {
+	t.Parallel()
+	ann, ctx := WithRubbish(t, "rubbish"), Context(t)
+	Check(ann.AttachFleet(ctx, StartFleet(t, "").Pass))
+	Eventually(t, "the message to be kept", func() bool {
+		page, _ := ann.Preview().Latest(ctx, 1)
+		return len(page) == 1
+	})
+	if newest := Must(ann.Summary(ctx)).Newest; newest != nil {
+		t.Errorf("the newest message to show is %+v", newest)
+	}
+}
+
 func TestWithNoKeepersEachCallFailsAtOnce(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
