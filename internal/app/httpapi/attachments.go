@@ -30,8 +30,11 @@ func (s *server) putFile(w http.ResponseWriter, r *http.Request) error {
 	if s.attachments == nil {
 		return errNoFileStore
 	}
-	ref, err := s.attachments.Put(r.Context(), longBody{r.Body, http.NewResponseController(w)}, nil)
+	body := longBody{r.Body, http.NewResponseController(w)}
+	ref, err := s.attachments.Put(r.Context(), body, nil)
 	if err != nil {
+		// Many clients read no reply until they have written their whole body. They would see a broken connection, and retry.
+		_, _ = io.CopyN(io.Discard, body, r.ContentLength)
 		return err
 	}
 	return reply(w, http.StatusCreated, storedFile{ref.String(), ref.Size()})
