@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/files"
 	. "kestrel.example/skein/internal/nodetest"
 	"kestrel.example/skein/internal/s3test"
@@ -82,4 +83,43 @@ func TestPageAndGoExchangeAPicture(t *testing.T) {
 	if _, err := stranger.Put(Context(t), strings.NewReader("x"), nil); !errors.Is(err, files.ErrRefused) {
 		t.Fatalf("an upload with no token gave %v", err)
 	}
+}
+
+// The node is paused, as in the test of previews, so that the picture is first shown outside the log.
+func TestAPreviewedPictureFitsAPhoneAndGoesWithItsRedaction(t *testing.T) {
+	t.Parallel()
+	s3, tokenFile := s3test.Start(t), filepath.Join(t.TempDir(), "token")
+	Check(os.WriteFile(tokenFile, []byte(s3test.Token), 0o600))
+	client := Must(files.New(files.Config{Dir: t.TempDir(), Signer: s3.Signer, Allow: []string{s3.Origin}, Token: func() string { return s3test.Token }}))
+	ann := FoundOwned(t)
+	Check(ann.AttachFleet(Context(t), StartFleet(t, "").Pass))
+	n, path := startNode(t, ann), "/v1/channels/"+ann.ID().String()
+	n.call("POST "+path+"/sync?by=keepers", "")
+	n.call("POST "+path+"/pause", "")
+	n.kill()
+	n.start("--files-signer", s3.Signer, "--files-allow", s3.Origin, "--files-token-file", tokenFile)
+	var photo bytes.Buffer
+	Check(png.Encode(&photo, image.NewGray(image.Rect(0, 0, 6000, 3000))))
+	for range 2 {
+		ann.Keep(post("Ann", Must(client.Put(Context(t), bytes.NewReader(photo.Bytes()), nil)).String()))
+	}
+	posts := ann.HearPosts(2)
+
+	link, fields := n.withStatus(`{"paused": false, "online": true, "synced": false, "catching_up": true, "behind": 180000}`)
+	b := openTab(t, link)
+	b.shows("#preview-log", "Attachment")
+	b.phone()
+	showAndRedact := func(list string, m skein.Message) {
+		b.click(list + " .attachment")
+		Eventually(t, "the picture", func() bool { return b.count(list+" canvas") == 1 })
+		b.picture("picture-on-a-phone")
+		equal(t, eval[bool](b, `{ const box = document.querySelector("%s canvas").getBoundingClientRect(); box.right <= 360 && Math.abs(box.width - 2 * box.height) < 3 }`, list), true)
+		Check(ann.Admin().Redact(Context(t), m.Post))
+		Eventually(t, "the picture to go", func() bool { return b.count(list+" canvas") == 0 })
+	}
+	showAndRedact("#preview-log", posts[0])
+	n.call("POST "+path+"/resume", "")
+	fields.Store("{}")
+	showAndRedact("#log", posts[1])
+	equal(t, b.count(".attachment"), 0)
 }

@@ -40,12 +40,15 @@ class Preview {
   constructor(channel, self) {
     [this.#channel, this.#self] = [channel, self];
     this.id = channel.id;
-    part("preview-log").replaceChildren();
     part("preview-earlier").hidden = true;
     this.#follow();
   }
 
-  close() { this.#abort.abort(); }
+  /** The rows go too, since no later redaction would reach them. */
+  close() {
+    this.#abort.abort();
+    part("preview-log").replaceChildren();
+  }
 
   /** @param {string} path */
   #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: this.#abort.signal }); }
