@@ -60,6 +60,8 @@ type previewer struct {
 	rng        *rand.Rand
 	skips      bool
 	skipBehind int
+	// skipped holds the channels in which it has called SkipToNow.
+	skipped map[wire.ChannelID]bool
 	// cuedFor is the time of the last send before which it may have previewed.
 	cuedFor mono.Time
 }
@@ -77,7 +79,7 @@ func newPreviewer(m *member, c Previewing) *previewer {
 		return nil
 	}
 	s := m.run.scenario
-	p := &previewer{m: m, rng: rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'p'))}
+	p := &previewer{m: m, rng: rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'p')), skipped: map[wire.ChannelID]bool{}}
 	if p.skips = p.rng.Float64() < c.Skips; p.skips && p.rng.IntN(2) == 0 {
 		p.skipBehind = c.SkipBehind
 	}
@@ -176,6 +178,7 @@ func (p *previewer) skip(s *seat) {
 	if !m.canAct(s) {
 		return
 	}
+	p.skipped[s.id] = true
 	p.call(s, func() func() {
 		return s.channel.SkipToNow(m.mono(), func(err error) {
 			if err != nil {
@@ -282,7 +285,10 @@ func (m *member) checkFollowsPreviews(s *seat, sent sending) {
 // noteSkip follows the app's being told of a gap, and reports whether that is one which it has asked for. The app is then owed
 // nothing that the gap stands for, except its own messages, just as if it had joined from now.
 func (m *member) noteSkip(s *seat, id wire.ID) bool {
-	if m.chaos == nil || m.chaos.previewer == nil || !m.chaos.previewer.skips || !s.channel.SkippedOver(id) {
+	if m.chaos == nil || m.chaos.previewer == nil || !s.channel.SkippedOver(id) {
+		return false
+	}
+	if p := m.chaos.previewer; p.skipBehind == 0 && !p.skipped[s.id] {
 		return false
 	}
 	m.reach("an app skipped ahead")
