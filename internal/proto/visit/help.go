@@ -14,11 +14,11 @@ import (
 
 // A member that has much history offers it to others, by a call that one keeper answers once a visitor needs help. It offers
 // again whenever it serves nobody, so the load follows the capacity with no accounts at the keeper. A member that is still catching
-// up offers what it has so far, so the supply grows with the demand.
+// up from busy keepers offers what it has so far, so the supply grows with the demand.
 
 const (
-	// worthOffering is by how many bytes the log must grow before the member offers, and again after each offer in vain.
-	worthOffering = 512 << 10
+	// The log must grow by worthOffering bytes before the member offers, and by worthRepeating after each offer in vain.
+	worthOffering, worthRepeating = 128 << 10, 512 << 10
 	// A visitor that was introduced gets offerGap to begin its read. It may not need to. But after usualUnreached in a row the
 	// member is probably hard to reach, and the gap doubles with each further one, up to maxUnreached.
 	offerGap, usualUnreached, maxUnreached = 500 * time.Millisecond, 3, 9
@@ -49,8 +49,8 @@ type helping struct {
 	offer     *session.Call
 	offerSeat int
 	offerAt   mono.Time
-	// idleBytes is the size of the log at the last wake, or offer in vain.
-	idleBytes int64
+	// idleBytes is the size of the log at the last wake, or offer in vain. It must grow by worth from there.
+	idleBytes, worth int64
 	// needed is true if the member has itself found a keeper busy since then.
 	needed bool
 	// unreached counts the introductions since the last read.
@@ -64,7 +64,7 @@ type helping struct {
 
 func (v *Visitor) stopHelping() {
 	v.Sessions.Cancel(v.offer)
-	v.helping = helping{offerSeat: int(v.Self[1]) % fleet.Seats, idleBytes: v.member.Bytes(), informed: v.informed, look: v.look, lookAt: v.lookAt}
+	v.helping = helping{offerSeat: int(v.Self[1]) % fleet.Seats, idleBytes: v.member.Bytes(), worth: worthOffering, informed: v.informed, look: v.look, lookAt: v.lookAt}
 }
 
 func (v *Visitor) tickHelp(now mono.Time) {
@@ -81,8 +81,9 @@ func (v *Visitor) tickHelp(now mono.Time) {
 	if v.offer != nil {
 		return
 	}
-	bytes := v.member.Bytes()
-	if v.idleBytes = min(v.idleBytes, bytes); bytes-v.idleBytes < worthOffering && (!v.needed || len(v.rounds) > 0) {
+	bytes, behind := v.member.Bytes(), v.isBehind(now)
+	v.idleBytes = min(v.idleBytes, bytes)
+	if grown := bytes-v.idleBytes >= v.worth; !grown && (behind || !v.needed) || behind && !v.needed {
 		return
 	}
 	if now < v.offerAt {
@@ -95,12 +96,16 @@ func (v *Visitor) tickHelp(now mono.Time) {
 		return
 	}
 	t, top := traits(flag(spare.Public))*public|traits(flag(spare.Relays))*relays, uint64(0)
-	if len(v.rounds) > 0 || v.reader.Lag(now) >= feed.CatchUpLag {
+	if behind {
 		top = max(v.member.Top(), 1)
 	}
 	v.offer = v.ask(now, v.offerSeat, kindOffer, binary.AppendUvarint([]byte{byte(t)}, top), func(now mono.Time, _ standing, rest *wire.Reader) {
-		v.meet(now, readParties(rest), top > 0)
+		v.meet(now, readParties(rest), behind)
 	})
+}
+
+func (v *Visitor) isBehind(now mono.Time) bool {
+	return len(v.rounds) > 0 || v.reader.Lag(now) >= feed.CatchUpLag
 }
 
 // tickServing reports whether the member is sending a backlog.
@@ -138,6 +143,7 @@ func (v *Visitor) meet(now mono.Time, visitors []fleet.Keeper, behind bool) {
 		v.offer = nil
 	default:
 		v.stopHelping()
+		v.worth = worthRepeating
 	}
 }
 
@@ -161,7 +167,7 @@ func Help(now mono.Time, find func(wire.ChannelID) *Visitor, request session.Req
 		request.Answer(helper{v}.Busy(request))
 		return
 	}
-	q.Once = q.Once || v.reader.Secondhand() || v.reader.Lag(now) >= feed.CatchUpLag || len(v.rounds) > 0 // only a live member is followed
+	q.Once = q.Once || v.reader.Secondhand() || v.isBehind(now) // only a live member is followed
 	v.server.Serve(now, request, &q)
 	v.tickBy(now.Add(helpCheck))
 	v.Touch()
@@ -236,15 +242,18 @@ func (v *Visitor) seekHelpers(now mono.Time, count int) {
 	if r.referee = (r.referee + 1) % fleet.Seats; r.askAt == 0 && r.referee == r.seenBy {
 		r.referee = (r.referee + 1) % fleet.Seats
 	}
-	seat := r.referee
-	q := referRequest{min(count, maxHelpers), r.symmetric || v.member.Spare().Symmetric, v.reader.Cut(), uint64(v.reader.Helpers()), r.seenAs}
+	seat, spare := r.referee, v.member.Spare()
+	if r.askAt == 0 && !r.seenAs.IsValid() && !spare.Relays && !spare.Public && !spare.Symmetric {
+		count = 0 // the first answer only tells the member an address for the next keeper to compare
+	}
+	q := referRequest{min(count, maxHelpers), r.symmetric || spare.Symmetric, v.reader.Cut(), uint64(v.reader.Helpers()), r.seenAs}
 	r.askAt = now.Add(referGap)
 	r.call = v.ask(now, seat, kindRefer, q.append(nil), func(now mono.Time, _ standing, rest *wire.Reader) {
 		helpers, top := readParties(rest), optional(rest)
 		if r.call = nil; rest.Len() > 0 {
 			r.noteSeen(seat, rest.Addr())
 		}
-		if len(helpers) > 0 {
+		if len(helpers) > 0 || count == 0 {
 			r.askAt = now
 		}
 		for _, helper := range helpers {
