@@ -462,7 +462,7 @@ func twoClients(t *testing.T, s s3test.Server) {
 		t.Errorf("the first download returned %v, and left %d bytes that are not the file", err, len(got))
 	}
 	cancel()
-	<-ended
+	wantError(t, <-ended, context.Canceled)
 }
 
 func constantMemory(t *testing.T, s s3test.Server) {
