@@ -130,6 +130,7 @@ func Open(config Config, member Member, sender *push.Sender) *Channel {
 func (c *Channel) Desk() *visit.Desk {
 	if c.desk == nil {
 		c.desk = visit.NewDesk(c.config.Keeper, shelf{c.member, c}, c.config.Secret)
+		c.desk.Previews = c.previews()
 		c.desk.SetAudience(shelf{c.member, c})
 		c.poster = visit.NewPoster(c.config.Board, c.desk, shelf{c.member, c}, c.config.Secret)
 	}
