@@ -43,6 +43,8 @@ type Options struct {
 	hooks rig.Hooks
 	// keep, if set, makes the node a keeper before it starts. No app sees its channels.
 	keep func(n *Node, hooks rig.Hooks, birth func() int64) error
+	// hasKept is true if the folder has run as a keeper's before, so that a start need not look at its channels to know that.
+	hasKept bool
 }
 
 func init() {

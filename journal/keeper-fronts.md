@@ -69,6 +69,8 @@ The table of 262,144 sessions bounds it. The keeper now returns free memory once
 
 ## The restart, which is not solved
 
+[A later entry](keeper-restart.md) opens channels on demand.
+
 A keeper with 6,000 channels is ready 1.9 to 2.2 s after a kill in memory, against 2.1 to 2.6 s before, and after 3.0 to 3.8 s on a disk, against 3.6 to 4.9. The target is 1 s. Samples of one start of 1.9 s:
 
 | Step | Seconds |

@@ -41,15 +41,15 @@ func startKeepers(ctx context.Context, binary, dir string, network wakes.Network
 
 // begin kills the keepers one at a time and starts them from another binary, as an upgrade would. It times the last.
 func (k *keepers) begin(ctx context.Context, binary string) (string, error) {
-	var took time.Duration
+	var serving, ready time.Duration
 	for keeper := fleet.Seats - 1; keeper >= 0; keeper-- {
 		var err error
-		if took, err = k.fleet.Replace(ctx, keeper, binary); err != nil {
+		if serving, ready, err = k.fleet.Replace(ctx, keeper, binary, k.crowd.Phones); err != nil {
 			return "", err
 		}
 	}
 	k.woken = 0
-	return fmt.Sprintf("ready %.2f s after a kill", took.Seconds()), nil
+	return fmt.Sprintf("serving %.2f s and ready %.2f s after a kill", serving.Seconds(), ready.Seconds()), nil
 }
 
 func (k *keepers) prepare(_ context.Context, load Load) (parts []part) {

@@ -44,6 +44,9 @@ func PeekKey(fsys disk.FS) (ed25519.PrivateKey, error) {
 
 // Unused reports whether no node has run in a folder, which need not exist. It writes nothing.
 func Unused(fsys disk.FS) bool {
+	if slices.ContainsFunc(nodeFiles, func(name string) bool { return smallfile.Is(fsys, name) }) {
+		return false
+	}
 	channels, _ := fsys.List(channelsDir)
-	return len(channels) == 0 && !slices.ContainsFunc(nodeFiles, func(name string) bool { return smallfile.Is(fsys, name) })
+	return len(channels) == 0
 }

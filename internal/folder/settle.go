@@ -5,7 +5,9 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -19,13 +21,46 @@ func Settle(fsys disk.FS) error {
 	if len(logs) >= manyChannels && errors.Join(fsys.SyncVolume("."), fsys.SyncVolume(logsDir)) == nil {
 		return nil
 	}
-	errs, dirs, files := []error{err}, []string{channelsDir}, append(slices.Clone(nodeFiles), lineFile, TokenFile)
+	dirs := []string{channelsDir}
 	for _, name := range logs {
 		if _, ok := channelOf(name); ok {
 			dirs = append(dirs, path.Join(logsDir, name))
 		}
 	}
-	for _, dir := range dirs {
+	return errors.Join(err, settle(fsys, ownFiles(), dirs, logsDir, "."))
+}
+
+// HasManyChannels reports whether a folder is worth opening on demand.
+func HasManyChannels(fsys disk.FS) bool {
+	logs, _ := fsys.List(logsDir)
+	return len(logs) >= manyChannels
+}
+
+// SettleNode is Settle for all but the channels' files, which [Listing.Settle] does.
+func SettleNode(fsys disk.FS) error { return settle(fsys, ownFiles(), nil, channelsDir, logsDir, ".") }
+
+func ownFiles() []string { return append(slices.Clone(nodeFiles), lineFile, TokenFile) }
+
+// Listing holds the sorted names of the channels' small files.
+type Listing []string
+
+// ListChannelFiles returns that of a folder.
+func ListChannelFiles(fsys disk.FS) (Listing, error) { return fsys.List(channelsDir) }
+
+// Settle is the package's Settle for one channel.
+func (l Listing) Settle(fsys disk.FS, id wire.ChannelID) error {
+	var files []string
+	prefix := id.String()
+	for at, _ := slices.BinarySearch(l, prefix); at < len(l) && strings.HasPrefix(l[at], prefix); at++ {
+		files = append(files, path.Join(channelsDir, l[at]))
+	}
+	return settle(fsys, files, []string{storeDir(id)})
+}
+
+// settle syncs some files, all that is in the folders whole, and the names in those and further folders.
+func settle(fsys disk.FS, files, whole []string, further ...string) error {
+	var errs []error
+	for _, dir := range whole {
 		names, err := fsys.List(dir)
 		errs = append(errs, err)
 		for _, name := range names {
@@ -36,7 +71,7 @@ func Settle(fsys disk.FS) error {
 	for _, name := range files {
 		syncs = append(syncs, ifThere(func() error { return syncFile(fsys, name) }))
 	}
-	for _, dir := range append(dirs, logsDir, ".") {
+	for _, dir := range append(whole, further...) {
 		syncs = append(syncs, ifThere(func() error { return fsys.SyncDir(dir) }))
 	}
 	return errors.Join(append(errs, disk.SyncMany(fsys, syncs))...)

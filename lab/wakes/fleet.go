@@ -105,11 +105,19 @@ func (f *Fleet) Restart(ctx context.Context, wipe bool, meanwhile func()) (time.
 	return f.timeStart(ctx, 0)
 }
 
-// Replace kills a keeper, and starts it from another binary. It returns the time from the start until all are ready.
-func (f *Fleet) Replace(ctx context.Context, keeper int, binary string) (time.Duration, error) {
+// Replace kills a keeper, and starts it from another binary. It returns the times from the start until that has served a
+// wake of one of the phones, and until all are ready.
+func (f *Fleet) Replace(ctx context.Context, keeper int, binary string, phones *Phones) (serving, ready time.Duration, err error) {
 	f.kill(keeper)
 	f.skein = binary
-	return f.timeStart(ctx, keeper)
+	began := time.Now()
+	if err = f.start(ctx, keeper); err == nil {
+		err = phones.awaitService(ctx, keeper)
+	}
+	if serving = time.Since(began); err == nil {
+		err = f.AwaitReady(ctx, 0)
+	}
+	return serving, time.Since(began), err
 }
 
 func (f *Fleet) timeStart(ctx context.Context, keeper int) (time.Duration, error) {

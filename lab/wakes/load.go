@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -137,6 +138,35 @@ func (p *Phones) Wake(ctx context.Context) error {
 	}
 	waited := phone.Await(ctx, func() bool { return waiting == 0 })
 	return errors.Join(err, waited)
+}
+
+// awaitService returns once a keeper has vouched for the heads of as many channels as a phone has. They are drawn evenly.
+func (p *Phones) awaitService(ctx context.Context, keeper int) error {
+	phone, err := p.newPhone()
+	if err != nil {
+		return err
+	}
+	defer phone.Close()
+	var waiting []*channel
+	for range ChannelsOfAPhone {
+		waiting = append(waiting, &p.channels[rand.IntN(len(p.channels))]) //nolint:gosec // it is only load
+	}
+	for ; len(waiting) > 0 && err == nil; time.Sleep(lingerFor) {
+		asked, open := waiting, len(waiting)
+		waiting = nil
+		for _, c := range asked {
+			phone.Call(phone.Now(), visit.LookCall(c.link, wire.KeyOf(phone.key), p.list.Keepers[keeper], func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
+				if open--; view == (fleet.View{}) {
+					waiting = append(waiting, c)
+				} else if least := c.receipted[keeper].Load(); least > 0 && (len(heads) == 0 || heads[len(heads)-1].Height < least) {
+					err = fmt.Errorf("after its restart a keeper gave the heads %v, though it had given a receipt for height %d", heads, least)
+				}
+			}))
+		}
+		waited := phone.Await(ctx, func() bool { return open == 0 })
+		err = errors.Join(err, waited)
+	}
+	return err
 }
 
 func (p *Phones) newPhone() (*author, error) {

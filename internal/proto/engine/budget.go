@@ -55,6 +55,7 @@ const journalRoom = 4 << 20
 
 // journalLimit keeps the journal small beside the limits on history.
 func (n *Node) journalLimit() (bytes int64) {
+	bytes = journalRoom * int64(n.folder.UnopenedCount())
 	for _, c := range n.channels {
 		bytes += min(journalRoom, cmp.Or(c.settings.RetainBytes, math.MaxInt64)/8)
 		if bytes >= disk.MaxJournal {

@@ -44,6 +44,8 @@ type Config struct {
 	WriteBehind func(fsys disk.FS, suffix string) disk.FS
 	// Synced is true if [folder.Settle] has just succeeded.
 	Synced bool
+	// OnDemand has a keeper's node start with no channel open: see [Node.OpenRest]. [folder.SettleNode] is then enough for Synced.
+	OnDemand bool
 	// Key is stored if the folder has none, and must match if it has one. If both lack one, a new one is made.
 	Key ed25519.PrivateKey
 	// NoCarriers makes the node publish all its messages itself, and carry nobody else's.

@@ -23,7 +23,7 @@ func (n *Node) openFolder() (err error) {
 	}
 	var stored []folder.Files
 	n.folder, stored, err = housekeeping.Open(housekeeping.Config{
-		FS: config.FS, Journal: config.Journal, Key: n.key, Rand: config.Rand, Commits: n.commits, Budget: n.budget,
+		FS: config.FS, Journal: config.Journal, Key: n.key, Rand: config.Rand, Commits: n.commits, Budget: n.budget, OnDemand: config.OnDemand,
 		Store: store.Options{
 			Author: n.Key(), Codec: config.Codec, Wall: config.Wall, Steady: config.Steady, Boot: config.Boot, Reserve: config.Reserve,
 			WriteBehind: config.WriteBehind, NoPostIndex: config.Server && config.Gateway == nil, // a keeper looks for repeats only so as not to push them
@@ -32,14 +32,14 @@ func (n *Node) openFolder() (err error) {
 	if err != nil {
 		return err
 	}
-	if config.Opened != nil {
+	if n.journalLost = config.Journal.Lost(); config.Opened != nil {
 		n.now = config.Opened()
 	}
 	for _, files := range stored {
 		n.resumeChannel(files)
 	}
-	if len(n.channels) >= housekeeping.ManyChannels { // the first commits would be too long without a journal
-		n.commits.SizeJournal(len(n.channels))
+	if count := len(n.channels) + n.folder.UnopenedCount(); count >= housekeeping.ManyChannels { // the first commits would be too long without a journal
+		n.commits.SizeJournal(count)
 	}
 	n.folder.Remember()
 	return nil
@@ -47,7 +47,7 @@ func (n *Node) openFolder() (err error) {
 
 // resumeChannel opens one that the folder was in at the start.
 func (n *Node) resumeChannel(files folder.Files) *Channel {
-	files.Settings.Restored = files.Settings.Restored || n.config.Journal.Lost()
+	files.Settings.Restored = files.Settings.Restored || n.journalLost
 	c := n.openChannel(files)
 	if c.settings.Departing {
 		n.departing = append(n.departing, c)

@@ -29,13 +29,16 @@ type Config struct {
 	Budget  *budget.Disk
 	// Store holds the options of every channel's store, but for the salt.
 	Store store.Options
+	// OnDemand has Open leave all channels to [Folder.OpenRest].
+	OnDemand bool
 }
 
 // Folder is a node's folder while the node runs.
 type Folder struct {
-	config Config
-	device folder.Device
-	aside  []Aside
+	config   Config
+	device   folder.Device
+	aside    []Aside
+	unopened unopened
 	// deleting holds the closed channels whose files are not deleted yet.
 	deleting []Deletion
 	// joins wait to share a commit.
@@ -61,6 +64,9 @@ func Open(config Config, synced bool) (*Folder, []folder.Files, error) {
 	f.device, _ = folder.RenewLine(config.FS, ids, *config.Rand, config.Store.Wall())
 	_ = f.device.Save(config.FS)
 	config.Budget.CountLeft()
+	if config.OnDemand {
+		return f, nil, f.leaveUnopened(ids, replayed)
+	}
 	return f, f.openChannels(ids, synced && replayed), nil
 }
 

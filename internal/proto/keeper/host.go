@@ -40,7 +40,7 @@ func (h *host) Has(channel wire.ChannelID, id wire.ID) bool { return h.channels[
 // Open goes by no limit, since the sibling may have given receipts in the channel.
 func (h *host) Open(raw []byte) {
 	ticket, err := fleet.ParseTicket(raw)
-	if err != nil || !h.seats.Seated(ticket.Secret.Channel()) {
+	if err != nil || !h.seats.Seated(ticket.Secret.Channel()) || h.seats.Unopened(ticket.Secret.Channel()) {
 		return
 	}
 	if c := h.channels[ticket.Secret.Channel()]; c == nil {
@@ -152,7 +152,7 @@ func (k *Keeper) countFull() (full int) {
 
 func (h *host) Usage() seat.Usage {
 	k := (*Keeper)(h)
-	usage := seat.Usage{Channels: len(k.channels), Bytes: k.quotas.bytes + k.quotas.past, Accounts: k.quotas.byAccount()}
+	usage := seat.Usage{Channels: len(k.channels) + k.seats.UnopenedCount(), Bytes: k.quotas.bytes + k.quotas.past, Accounts: k.quotas.byAccount()}
 	unreadable := func(id wire.ChannelID, err error) {
 		usage.Broken, usage.Unreadable = usage.Broken+1, fmt.Sprintf("channel %v: %v", id, err)
 	}

@@ -133,6 +133,9 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 	p, refusal := k.quotas.check(ticket.Token, k.config.Wall())
 	c := k.channels[id]
 	if c == nil {
+		if refusal == 0 && k.seats.UnopenedCount() > 0 { // the account's other channels may not be counted yet
+			refusal = fleet.Opening
+		}
 		if refusal == 0 {
 			refusal = k.quotas.refusesAnother(k.List().Policy, p)
 		}

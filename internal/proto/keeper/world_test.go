@@ -54,6 +54,8 @@ type node struct {
 	onEvent      func(engine.Event)
 	skew         time.Duration
 	bytes        int64
+	// configure, unless nil, changes the engine's configuration at each start.
+	configure func(*engine.Config)
 	// sheds, unless nil, chooses the calls that a keeper postpones.
 	sheds func(request []byte) bool
 }
@@ -104,11 +106,15 @@ func (n *node) start() {
 	w := n.w
 	n.boots++
 	keeps := slices.Contains(w.keepers, n)
-	n.Node = must(engine.Open(w.now, engine.Config{
+	config := engine.Config{
 		FS: n.disk, Rand: rand.NewChaCha8([32]byte{n.key[0], n.boots}), Codec: wire.Direct{}, Out: n, Wall: n.wall, Key: n.key, Server: keeps, Gateway: w.gateway,
 		AuditLooks: func(err error) { w.t.Error(err) },
 		Sheds:      func(request []byte) bool { return n.sheds != nil && n.sheds(request) },
-	}))
+	}
+	if n.configure != nil {
+		n.configure(&config)
+	}
+	n.Node = must(engine.Open(w.now, config))
 	if keeps {
 		n.keeper = must(keeper.Start(w.now, n.Node, keeper.Config{FS: n.disk, Wall: w.wall, List: w.list, Bytes: n.bytes}))
 	}

@@ -208,7 +208,7 @@ func (s *Seats) chase(now mono.Time, p *peer) {
 		switch {
 		case p.debts[d.channel] != d:
 			return true
-		case d.chaseAt > now || !d.bars && d.chaseAt.Add(s.intakeWait) > now || len(chased) == chasedAtOnce:
+		case d.chaseAt > now || !d.bars && d.chaseAt.Add(s.intakeWait) > now || s.unopened[d.channel] || len(chased) == chasedAtOnce:
 			return false
 		case s.pay(now, p, d):
 			return true

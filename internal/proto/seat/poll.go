@@ -123,7 +123,9 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	}
 	p.heardAt, s.polledAt = now, now
 	s.noteGaps(now)
-	s.hear(now, p, q.generation)
+	if s.hear(now, p, q.generation); len(s.unopened) > 0 {
+		return report{list: r.list}
+	}
 	for _, other := range s.peers {
 		r.rumours = append(r.rumours, rumour{other.generation, s.silent(now, other)})
 	}

@@ -123,6 +123,8 @@ type Seats struct {
 	feed   feed
 	// replicated holds the channels that another keeper's feed has named.
 	replicated map[wire.ChannelID]bool
+	// unopened holds the channels on its disk that this run has yet to open.
+	unopened map[wire.ChannelID]bool
 	// confirmedAt is when another keeper has last shown the same list, and polledAt when one has last reached this one.
 	confirmedAt, polledAt mono.Time
 	intakeWait            time.Duration
@@ -261,7 +263,7 @@ func (s *Seats) advance(now mono.Time) {
 		for _, p := range sh.sources {
 			barred += p.barring[i]
 		}
-		if sh.stage == filling && barred == 0 {
+		if sh.stage == filling && barred+len(s.unopened) == 0 {
 			sh.abreast, s.record.Unused = true, false
 			if sh.stage, sh.sources = ready, nil; !s.whole(i, sh) {
 				s.record.Whole[i], s.record.Vouched[i], s.saveAt = sh.since, 0, now
@@ -331,7 +333,7 @@ func (s *Seats) fill(i fleet.Shard, sources []*peer) {
 // release lets go of the channels of former seats, once their three keepers are ready.
 func (s *Seats) release() {
 	for i, seats := range s.list.Shards {
-		sh, safe := &s.shards[i], true
+		sh, safe := &s.shards[i], len(s.unopened) == 0
 		for _, seat := range seats {
 			safe = safe && s.peers[seat.Keeper].ready.has(fleet.Shard(i))
 		}

@@ -53,6 +53,8 @@ type Journal struct {
 	mishaps
 	making making
 	buffer []byte
+	// resumesFrom is manyFiles, which tests lower.
+	resumesFrom int
 
 	// mu guards the rest, and what changes in a heldFile. The generation changes only under both mutexes.
 	mu         sync.Mutex

@@ -189,6 +189,9 @@ func halfOf(file disk.File) int64 {
 // readZone fails if neither half will give some page.
 func readZone(file disk.File) (f found, err error) {
 	half := halfOf(file)
+	if data := readEqualHalves(file, half); data != nil {
+		return copies{data, data}.find(), nil
+	}
 	room := zoneBuffers.Get().(*[]byte)
 	defer zoneBuffers.Put(room)
 	*room = append((*room)[:0], make([]byte, 2*half)...)
@@ -206,7 +209,36 @@ func readZone(file disk.File) (f found, err error) {
 			}
 		}
 	}
-	f.entries, f.broken = c.entries()
-	f.damaged = !bytes.HasSuffix(c[0], labelOf(half)) && !bytes.HasPrefix(c[1], labelOf(half))
+	unread := f.unread
+	f = c.find()
+	f.unread = unread
 	return f, nil
+}
+
+func (c copies) find() (f found) {
+	label := labelOf(int64(len(c[0])))
+	f.entries, f.broken = c.entries()
+	f.damaged = !bytes.HasSuffix(c[0], label) && !bytes.HasPrefix(c[1], label)
+	return f
+}
+
+// readEqualHalves returns the content of both halves of a large zone, or nil if they differ or cannot be read. Most of a start's
+// time would go into touching new memory, so it keeps one copy, and leaves that untouched where the zone is empty.
+func readEqualHalves(file disk.File, half int64) []byte {
+	const chunk = int64(len(zeros))
+	if half <= chunk {
+		return nil
+	}
+	data, first, second := make([]byte, half), make([]byte, chunk), make([]byte, chunk)
+	for at := int64(0); at < half; at += chunk {
+		_, err := file.ReadAt(first, at)
+		_, secondErr := file.ReadAt(second, half+at)
+		if err != nil || secondErr != nil || !bytes.Equal(first, second) {
+			return nil
+		}
+		if !bytes.Equal(first, zeros[:]) {
+			copy(data[at:], first)
+		}
+	}
+	return data
 }

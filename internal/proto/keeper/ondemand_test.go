@@ -1,0 +1,144 @@
+package keeper_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// slowStart is a keeper that opens its channels on demand, with jobs that wait until the test runs them.
+type slowStart struct {
+	*node
+	openings, others []offload.Job
+}
+
+func (n *node) startSlowly() *slowStart {
+	s := &slowStart{node: n}
+	n.configure = func(config *engine.Config) {
+		config.OnDemand, config.Offload = true, func(job offload.Job) {
+			if job.Waits {
+				s.openings = append(s.openings, job)
+			} else {
+				s.others = append(s.others, job)
+			}
+		}
+	}
+	n.start()
+	n.configure = nil
+	return s
+}
+
+func (s *slowStart) finish(jobs *[]offload.Job, from int) {
+	for len(*jobs) > from {
+		job := (*jobs)[from]
+		*jobs = slices.Delete(*jobs, from, from+1)
+		job.Run()
+		s.FinishJob(s.w.now, job)
+	}
+}
+
+// run lets time pass, in which the openings from some place on end.
+func (s *slowStart) run(d time.Duration, from int) {
+	for range d / step {
+		s.finish(&s.others, 0)
+		s.finish(&s.openings, from)
+		s.w.run(step)
+	}
+}
+
+func (s *slowStart) counts(id wire.ChannelID) bool {
+	_, view, refusal := s.keeper.Seat(id)
+	return refusal == 0 && view != fleet.View{}
+}
+
+// crowded gives the keepers more channels than their first job takes, and returns the one that is opened last.
+func (w *world) crowded() (last wire.ChannelID) {
+	token := w.pass(fleet.Admission{Account: "app"}).Token
+	for i := range 40 {
+		ticket := fleet.Ticket{Secret: wire.Secret{byte(i), byte(i >> 8), 1}.With(wire.Sealed).Link(), Token: token}
+		for _, k := range w.keepers {
+			k.keeper.AdmitTicket(ticket)
+		}
+		if id := ticket.Secret.Channel(); id.String() > last.String() {
+			last = id
+		}
+	}
+	w.run(time.Second)
+	return last
+}
+
+func TestAKeeperServesAChannelThatIsAskedForBeforeItHasOpenedTheOthers(t *testing.T) {
+	w := newWorld(t)
+	id := w.crowded()
+	k := w.keepers[0].startSlowly()
+	background := len(k.openings)
+	if k.run(time.Second, background); k.Channel(id) != nil || k.counts(id) {
+		t.Fatal("the channel is open before anybody has asked for it")
+	}
+	k.Tick(w.now) // as the visitor's call would, this hands out the job
+	if k.run(step, background); !k.counts(id) {
+		t.Error("it does not count at once")
+	}
+	if status := k.keeper.Status(w.now); status.Ready > 0 || status.Channels != 40 || len(k.Channels()) != 1 {
+		t.Errorf("with %d channels open, it is ready in %d seats and has %d channels", len(k.Channels()), status.Ready, status.Channels)
+	}
+	if k.run(time.Second, 0); !k.ready() || len(k.Channels()) != 40 {
+		t.Errorf("it has opened %d channels, or is not ready", len(k.Channels()))
+	}
+}
+
+// The message is on the first two keepers. The second then goes back to an old disk, while the first has yet to open the channel.
+func TestNoSiblingCountsOnWhatAKeeperHasYetToOpen(t *testing.T) {
+	w := newWorld(t)
+	ann := w.attached(1)
+	ann.keep("old news")
+	w.run(time.Second)
+	old := w.keepers[1].disk.Clone()
+	w.keepers[2].Node = nil
+	id := ann.keep("news")
+	ann.phone.Node, w.keepers[1].disk = nil, old
+	k := w.keepers[0].startSlowly()
+	w.keepers[1].start()
+	w.keepers[2].start()
+	k.run(3*time.Second, len(k.openings))
+	for _, sibling := range w.keepers[1:] {
+		if _, view, _ := sibling.keeper.Seat(ann.ID()); view != (fleet.View{}) {
+			t.Errorf("the keeper at %v counts without the message", sibling.addr)
+		}
+	}
+	if k.run(3*time.Second, 0); w.holders(1, id) != fleet.Seats || !w.keepers[1].ready() {
+		t.Errorf("%d keepers have the message, or one is not ready", w.holders(1, id))
+	}
+}
+
+// The message is on the first two keepers. The first loses its log and the second its whole disk, so nobody may vouch for the channel.
+func TestALossThatAKeeperFindsAfterItsStartCountsAsOneFoundBefore(t *testing.T) {
+	for _, lost := range []string{".log", "channels/"} {
+		w := newWorld(t)
+		ann := w.attached(1)
+		ann.keep("old news")
+		w.run(time.Second)
+		w.keepers[2].cutOff = true
+		ann.keep("news")
+		ann.phone.Node, w.keepers[2].cutOff = nil, false
+		for _, name := range w.keepers[0].disk.Files() {
+			if strings.Contains(name, lost) {
+				must(0, must(w.keepers[0].disk.Create(name)).Append([]byte("garbage"), nil))
+			}
+		}
+		w.keepers[1].wipe()
+		k := w.keepers[0].startSlowly()
+		k.run(time.Second, len(k.openings))
+		for range 3 * time.Second / step {
+			if k.run(step, 0); k.counts(ann.ID()) {
+				t.Fatalf("after the loss of %s, the keeper counts without the message", lost)
+			}
+		}
+	}
+}
