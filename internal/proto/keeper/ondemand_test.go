@@ -63,7 +63,7 @@ func (w *world) crowded() (last wire.ChannelID) {
 	for i := range 40 {
 		ticket := fleet.Ticket{Secret: wire.Secret{byte(i), byte(i >> 8), 1}.With(wire.Sealed).Link(), Token: token}
 		for _, k := range w.keepers {
-			k.keeper.AdmitTicket(ticket)
+			_ = k.keeper.AdmitTicket(ticket) // it says that the channel is opening
 		}
 		if id := ticket.Secret.Channel(); id.String() > last.String() {
 			last = id
