@@ -257,7 +257,7 @@ func TestRequestsThatWouldWaitLongArePostponedByClass(t *testing.T) {
 		if postponed(aDeposit) {
 			t.Error("the first deposit is postponed")
 		}
-		if b.converse(shedAll); !postponed(aDeposit) || postponed(aWatch) {
+		if b.converse(shedAll - depositRest); !postponed(aDeposit) || postponed(aWatch) { // the first has already waited for depositRest
 			t.Error("a later one is not, or a watch is")
 		}
 		if b.converse(shedAll); !postponed(aWatch) || postponed(aList) {
