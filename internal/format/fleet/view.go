@@ -53,3 +53,6 @@ func (r Refusal) Error() string {
 	}
 	return refusals[r]
 }
+
+// Lasts reports whether this is a refusal, and other than the request to ask again in a moment.
+func (r Refusal) Lasts() bool { return r != 0 && r != Opening }

@@ -37,7 +37,7 @@ func (p pushed) Touch() { p.member.Touch() }
 
 func (p pushed) Informed() bool { return p.config.Seats.Informed(p.config.ID) }
 
-func (p pushed) Full() bool { return p.member.RefusesDeposit() != 0 }
+func (p pushed) Full() bool { return p.member.RefusesDeposit().Lasts() }
 
 func (p pushed) Serves(device wire.Key) bool { return p.config.Guard.MayServe(device) }
 

@@ -142,3 +142,50 @@ func TestALossThatAKeeperFindsAfterItsStartCountsAsOneFoundBefore(t *testing.T) 
 		}
 	}
 }
+
+func TestAFullAccountGetsNoRoomFromARestart(t *testing.T) {
+	w := newWorld(t)
+	pass, ann := w.pass(fleet.Admission{Account: "app", Bytes: 42 * 32 << 10}), w.join(1)
+	must(0, ann.attach(pass))
+	ann.keep("old news")
+	for i := 0; len(w.keepers[0].Channels()) < 42; i++ { // each counts as 32 KiB
+		ticket := fleet.Ticket{Secret: wire.Secret{byte(i), byte(i >> 8), 1}.With(wire.Sealed).Link(), Token: pass.Token}
+		if ticket.Secret.Channel().String() > ann.ID().String() { // the first job is to take only others
+			continue
+		}
+		for _, k := range w.keepers {
+			_ = k.keeper.AdmitTicket(ticket) // it says that the channel is opening
+		}
+		w.run(100 * time.Millisecond)
+	}
+	id := ann.send("one too many")
+	if w.run(time.Second); w.holders(1, id) > 0 {
+		t.Fatal("the account is not full")
+	}
+	k := w.keepers[0].startSlowly()
+	ann.phone.Wake(w.now)
+	if k.run(20*time.Second, len(k.openings)); k.Channel(ann.ID()) == nil || !k.counts(ann.ID()) {
+		t.Fatal("the keeper does not serve the channel while it opens the others")
+	}
+	if k.run(3*time.Second, 0); w.holders(1, id) > 0 {
+		t.Errorf("%d keepers have stored a message past the quota", w.holders(1, id))
+	}
+}
+
+func TestAMessageUnderAQuotaIsKeptOnceAllChannelsAreCounted(t *testing.T) {
+	w := newWorld(t)
+	ann := w.join(1)
+	must(0, ann.attach(w.pass(fleet.Admission{Account: "app", Bytes: 1 << 30})))
+	w.crowded()
+	k := w.keepers[0].startSlowly()
+	background := len(k.openings)
+	k.run(time.Second, background)
+	w.keepers[1].cutOff = true
+	id := ann.send("news")
+	if k.run(5*time.Second, background); ann.FleetRefusal() != nil {
+		t.Errorf("the author is told: %v", ann.FleetRefusal())
+	}
+	if k.run(5*time.Second, 0); !ann.Kept(id) {
+		t.Error("the message is not kept")
+	}
+}

@@ -175,6 +175,9 @@ var newest = wire.Bundle{ID: wire.ID{Height: wire.MaxHeight}}
 // Refuses implements engine.Keeper.
 func (k *Keeper) Refuses(channel *engine.Channel, next *wire.Bundle) fleet.Refusal {
 	c, policy := k.channels[channel.ID()], k.List().Policy
+	if k.seats.UnopenedCount() > 0 && (c.pass.Bytes > 0 || k.quotas.limit > 0) { // the channels that are not open may have used that up
+		return fleet.Opening
+	}
 	defer k.quotas.measure(c, nil)
 	k.quotas.measure(c, next) // one commit may log a whole parked branch
 	refusal := k.quotas.refuses(policy, c.tenant)
