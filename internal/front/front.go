@@ -59,6 +59,9 @@ type front struct {
 	counts    Counts
 	budget    budget
 	postponed postponed
+	delays    Delays
+	// cameAt is when the packet that is being handled reached the socket.
+	cameAt mono.Time
 	// wall is the time of the present turn. Out and notes gather what it yields.
 	wall  time.Time
 	out   udp.Batch
@@ -160,13 +163,18 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 	for _, call := range f.takeMail() {
 		call(now)
 	}
+	cameAt := now.Add(-f.lag())
+	f.cameAt = cameAt
 	for _, d := range datagrams {
 		f.receive(now, d, behind)
 	}
 	for _, job := range f.jobs.Take() {
 		g.handshakes <- func() { // never waits: the endpoints together have no more greetings than it holds
 			job.Run()
-			f.deliver(job.Done)
+			f.deliver(func(now mono.Time) {
+				f.cameAt = cameAt // the hello's calls have waited for the handshake
+				job.Done(now)
+			})
 		}
 	}
 	f.answerPostponed(now)
@@ -202,6 +210,7 @@ func (f *front) handle(now mono.Time, request session.Request) {
 	g := f.group
 	if note, answered := g.config.Board.Answer(now, f.wall, request); answered {
 		f.counts.BoardAnswers++
+		f.delays.Looks.Observe(now.Sub(f.cameAt))
 		f.notes = append(f.notes, note)
 		return
 	}
@@ -215,7 +224,7 @@ func (f *front) handle(now mono.Time, request session.Request) {
 		return
 	}
 	f.passNotes() // a phone's report refers to its last look
-	if !g.inbox.putRequest(c, request.Remote(f.post)) {
+	if !g.inbox.putRequest(c, request.Remote(f.timedPost(c, request.Body))) {
 		request.HangUp() // its caller has had an acknowledgement, and repeats the call only in a new session
 	}
 }

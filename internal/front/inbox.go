@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/skein/internal/base/latency"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
@@ -69,6 +70,8 @@ type inbox struct {
 	queues [classes][]item
 	bytes  [classes]int
 	notes  []visit.LookNote
+	// waits holds those of the requests that have been taken.
+	waits latency.Histogram
 	// unchecked holds the items that join the queue of deposits after their checks, and checking counts those that are being checked.
 	unchecked []item
 	checking  int
@@ -151,16 +154,19 @@ func (in *inbox) take(work *Work) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	work.Notes, in.notes = in.notes, work.Notes[:0]
+	now := time.Now()
 	for c := range classes {
 		for taken := 0; taken < shares[c] && len(in.queues[c]) > 0; {
 			switch i := in.pop(c); {
-			case c >= ofLinks && time.Since(i.since) >= staleAfter:
+			case c >= ofLinks && now.Sub(i.since) >= staleAfter:
 				in.dropped.Add(1)
 			case i.call != nil:
 				work.CallsBack, taken = append(work.CallsBack, i.call), taken+1
 			case i.deposit != nil:
+				in.waits.Observe(now.Sub(i.since))
 				work.Deposits, taken = append(work.Deposits, i.deposit), taken+1
 			case c >= light && c <= backlogs:
+				in.waits.Observe(now.Sub(i.since))
 				work.Requests, taken = append(work.Requests, i.request), taken+1
 			default:
 				work.Datagrams, taken = append(work.Datagrams, i.datagram), taken+1

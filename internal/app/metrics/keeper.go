@@ -15,6 +15,7 @@ func Keeper(k *skein.Keeper, server *tunnel.Server) http.Handler {
 		status, traffic := k.Status()
 		report(out, socketFigures, traffic, nil)
 		report(out, keeperFigures, status, nil)
+		reportLoad(out, k.Load())
 	})
 }
 

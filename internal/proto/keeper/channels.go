@@ -27,6 +27,7 @@ type kept struct {
 	handover handover
 	// entries is the length of its log when last seen, and edition that of its introducers.
 	entries, edition uint64
+	activity         activity
 	// damaged is what the siblings are told of its bad records.
 	damaged []wire.ID
 	// cut is true while records that damage has cut off wait to be delivered again, and redelivered then holds the heads that are not on disk.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/latency"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 )
@@ -19,6 +20,9 @@ type Report struct {
 	Outcomes [Gone + 1]uint64
 	// Cause is that of the last failure, unless pushes have been succeeding for a while.
 	Cause string
+	// Posts holds the time of each post. Waiting counts the channels that are in line for their first try.
+	Posts   latency.Histogram
+	Waiting int
 }
 
 // A post to an endpoint that hangs is in flight until it times out. So the retries of unanswered posts have a lane of their own,
@@ -60,18 +64,21 @@ func (s *Sender) Report() Report {
 	if s == nil {
 		return Report{}
 	}
-	return s.report
+	report := s.report
+	report.Waiting = len(s.lanes[mainLane].line)
+	return report
 }
 
-func (s *Sender) post(now mono.Time, id laneID, push Push, done func(mono.Time, Result)) {
+func (s *Sender) post(began mono.Time, id laneID, push Push, done func(mono.Time, Result)) {
 	var result Result
 	l := &s.lanes[id]
-	flight := l.window.begin(now)
+	flight := l.window.begin(began)
 	s.jobs.Start(offload.Job{Waits: true, Run: func() { result = s.gateway.Post(push) }, Done: func(now mono.Time) {
 		inTime := l.window.end(now, flight, result.Outcome != Unanswered)
 		if inTime {
 			s.lanes[retryLane].window.overtake(flight)
 		}
+		s.report.Posts.Observe(now.Sub(began))
 		s.count(now, result)
 		done(now, result)
 		if s.pump(now, id); len(l.line) > 0 {

@@ -33,6 +33,9 @@ func ClassOf(request []byte) Class {
 	}
 }
 
+// IsLook reports whether a request asks for a channel's heads, as a phone does when it wakes.
+func IsLook(request []byte) bool { return kindOf(request) == kindLook }
+
 func kindOf(request []byte) kind {
 	if len(request) == 0 {
 		return 0
