@@ -133,6 +133,9 @@ func (k *Keeper) AdmitTicket(ticket fleet.Ticket) fleet.Refusal {
 	p, refusal := k.quotas.check(ticket.Token, k.config.Wall())
 	c := k.channels[id]
 	if c == nil {
+		if refusal == 0 && k.seats.UnopenedCount() > 0 { // the account's other channels may not be counted yet
+			refusal = fleet.Opening
+		}
 		if refusal == 0 {
 			refusal = k.quotas.refusesAnother(k.List().Policy, p)
 		}
@@ -172,6 +175,9 @@ var newest = wire.Bundle{ID: wire.ID{Height: wire.MaxHeight}}
 // Refuses implements engine.Keeper.
 func (k *Keeper) Refuses(channel *engine.Channel, next *wire.Bundle) fleet.Refusal {
 	c, policy := k.channels[channel.ID()], k.List().Policy
+	if k.seats.UnopenedCount() > 0 && (c.pass.Bytes > 0 || k.quotas.limit > 0) { // the channels that are not open may have used that up
+		return fleet.Opening
+	}
 	defer k.quotas.measure(c, nil)
 	k.quotas.measure(c, next) // one commit may log a whole parked branch
 	refusal := k.quotas.refuses(policy, c.tenant)
