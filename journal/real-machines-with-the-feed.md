@@ -75,8 +75,8 @@ and every message was confirmed and kept. No phone crashed. So the run still bro
 These runs do not say what each change gained by itself. The files of those changes have that, at smaller sizes.
 
 - **Supply kept up for five minutes.** The median wait of the phones that no fault hit was about 250 ms in most seconds that we sampled, to the end.
-- **The first 40 s were the worst,** with a p99 of 5 to 40 s in the seconds that we sampled. Nine in ten phones had just fallen asleep, and the stream began at once. One keeper's machine lost 30% of its CPU time to other tenants then,
-  and that keeper sent a fraction of what the others did. Later seconds had a p99 of 0.3 to 4 s.
+- **The first 40 s were the worst,** with a p99 of up to 47 s. Nine in ten phones had just fallen asleep, and the stream began at once. One keeper's machine lost 30% of its CPU time to other tenants then,
+  and that keeper sent a fraction of what the others did. The later seconds had a p99 of 1.1 s at the median, and 9.4 s at worst.
 - **Joins ended after 70 s, and not 110.** They still sent each keeper 100,000 to 130,000 packets a second for 55 s, or about 350 packets a phone to the three together.
 - **The waking of all sleepers is still a storm.** It drained, but took 150 s of the 180 allowed. Each keeper took in up to 200,000 packets a second, and sent only 60 to 120 Mbit/s meanwhile.
 - **The one phone** woke at the storm's height, 30 s after the load. Its app was still getting messages 2 s before the run ended. So it was slow and not stuck, but we have not traced why it was so much slower than all others.
