@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,8 +13,12 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// partialSuffix follows the name of a download's destination until it is whole.
-const partialSuffix = ".skein-partial"
+// partialPath names the file that a download writes until it is whole. The name depends on the client's folder,
+// because only clients that share a folder take turns. A retry gets the same name, and so replaces what a killed download has left.
+func (c *Client) partialPath(path string) string {
+	folder := sha256.Sum256([]byte(c.dir))
+	return fmt.Sprintf("%s.%x.skein-partial", path, folder[:4])
+}
 
 // Download writes a file to path, and replaces any file there. The path gets the whole verified file, or is left as it was.
 //
@@ -41,7 +46,7 @@ func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Pr
 	}
 	content, err := decrypt(&partReader{ctx: ctx, store: c.store, ref: ref, index: x, saved: saved})
 	if err == nil {
-		err = writeWhole(path, content, progress)
+		err = writeWhole(path, c.partialPath(path), content, progress)
 	}
 	saved.Close()
 	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
@@ -50,8 +55,8 @@ func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Pr
 	return err
 }
 
-func writeWhole(path string, content *io.SectionReader, progress Progress) error {
-	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func writeWhole(path, partial string, content *io.SectionReader, progress Progress) error {
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -96,7 +96,11 @@ func New(config Config) (*Client, error) {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("the folder for transfers: %w", err)
 	}
-	c := &Client{dir: config.Dir, maxSize: cmp.Or(config.MaxSize, filesign.DefaultMaxSize), store: store}
+	dir, err := filepath.Abs(config.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("the folder for transfers: %w", err)
+	}
+	c := &Client{dir: dir, maxSize: cmp.Or(config.MaxSize, filesign.DefaultMaxSize), store: store}
 	return c, c.deleteAbandoned()
 }
 

@@ -119,6 +119,7 @@ func TestWithS3(t *testing.T) {
 		"size limits": sizeLimits, "write access": writeAccess, "killed upload": killedUpload, "killed download": killedDownload,
 		"interrupted upload": interruptedUpload, "flaky network": flakyNetwork, "concurrent calls": concurrentCalls,
 		"two clients on one folder": twoClients, "constant memory": constantMemory, "text during an upload": textDuringUpload,
+		"two folders and one path": twoFoldersOnePath,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -463,6 +464,21 @@ func twoClients(t *testing.T, s s3test.Server) {
 	}
 	cancel()
 	wantError(t, <-ended, context.Canceled)
+}
+
+// The second download runs from start to end while the first has written half of its file.
+func twoFoldersOnePath(t *testing.T, s s3test.Server) {
+	first, second, path := newDevice(t, s), newDevice(t, s), filepath.Join(t.TempDir(), "photo")
+	const size = 2 * mib
+	long, short := first.put(t, size), second.put(t, 100)
+	Check(first.Download(Context(t), long, path, func(done, _ int64) {
+		if done == size/2 {
+			Check(second.Download(Context(t), short, path, nil))
+		}
+	}))
+	if got := Must(os.ReadFile(path)); !bytes.Equal(got, content(size)) {
+		t.Errorf("the path has %d bytes, which are not the file that was finished last", len(got))
+	}
 }
 
 func constantMemory(t *testing.T, s s3test.Server) {

@@ -9,3 +9,5 @@ The first returned nil, and the path had the right length and 2 MiB of zeros. Al
 Two downloads to one path through different folders are still not kept apart, and the manual says so.
 
 **Test.** `TestWithS3/two_clients_on_one_folder`.
+
+**Through two folders.** The locks are in the folder, so two clients with different folders still shared the partial file. Its name now includes a hash of the folder. `TestWithS3/two_folders_and_one_path` shows it.
