@@ -36,6 +36,9 @@ The steps were measured in turn, and not each by itself.
 | Target | 0.4 / 0.2 | 450 | 1,000 | 8 | |
 | 90 s, before. It had not settled after 60 s. | 0.055 / 0.040 | 5,865 | 614 | 6.2 | 50 |
 | 90 s, after, with keepers that give sessions a third of their uplink | 0.43 / 0.32 | 496 | 692 | 6.7 | 58 |
+| **All 300 s**, with the budget of 85% and followers. Every promise held. | **0.41 / 0.28** | **569** | 659 | 7.3 | 84 |
+
+**The live p99 misses its target.** In Mid, most of the late deliveries are at a phone that has caught up in the last two seconds. It has been turned away as a follower, and has no links yet. Joining the mesh before the catch-up ends was not tried.
 
 Most of the long catch-ups in a run of 90 s are those at its end, when all sleepers wake.
 
@@ -75,3 +78,5 @@ Not tried: letting a phone behind a symmetric NAT serve public readers, and find
 `bench/cmd/behind long` gave 0.43 of the line on a quiet machine, where a second rig gave 0.78 to 0.83. A profile showed three quarters of the phone's CPU in idempotency keys.
 The phone was its channel's only member, so the lab had made it the author of all 180,000 messages. With another author the same node gets 0.83 to 0.84 (real, three seeds), and the second rig is deleted.
 **That gain is the benchmark's, not the node's.** Headers and the first second leave about 0.85. A restored device that gets so many of its own messages back is still that slow.
+
+`bench/cmd/behind thin` now gives 1.30 and 1.33 bytes received for each new byte, and 1.8 in both directions (real, two seeds). The target is 1.4, and it was 2.1. That was measured after many changes, and we did not find out which one did it.
