@@ -1,7 +1,7 @@
 # What still kept short wakes from adding up with the feed?
 
 After the feed had landed, about one seed in a hundred of `skein-lab fuzz --brief --tunnels` ended with messages that a phone never got. Three pinned seeds of `--brief` passed so narrowly that any change of timing could break them.
-We traced 17 failing seeds, printing each phone's calls, packets and state at the end of each wake. All figures are simulated.
+We traced 18 failing seeds, printing each phone's calls, packets and state at the end of each wake. All figures are simulated.
 
 ## What the traces showed
 
@@ -11,6 +11,7 @@ We traced 17 failing seeds, printing each phone's calls, packets and state at th
 | [Each read began with a long bundle that the phone had](bugs/read-stops-at-a-long-duplicate.md) | 58500084, 94000256 | Store a position after it |
 | [Each wake borrowed the same page](bugs/parked-loans-come-again.md) | 72000228 | Store the position in the tray |
 | [Beside full keepers, gaps were denied one at a time](bugs/gaps-are-denied-one-a-wake.md). This was found later, and is in none of the figures below. | 94019154 | Ask about all, once one has outlasted a wake |
+| [Reads in vain kept a phone from its neighbours](bugs/reads-in-vain-keep-a-phone-from-its-neighbours.md). This was found last, and is in none of the figures either. | 94000136, 94030161 | Ask them during a read, if an ID is denied |
 | Keepers sent a trickle, and the phone never linked | 56000248 | Link, and store that the keepers do not serve |
 | The fleet had lost the channel or moved away, and each wake found that out again | 50084, 91019992, 93200062, 93300137, 94000047 | Store the same finding, and link at once |
 | Calls and timers ran while the tunnel was opening | All with tunnels | Begin the visit again when it opens, and ask the introducer at once |
@@ -36,7 +37,17 @@ To see whether a pinned seed passes by luck, we added 1 to 8 µs to the time for
 | 56001683 | 494 to 758 s | 494 to 578 s |
 | 50084 | 4 of 5 fail, and 5 of 5 with all changes but the one for silent keepers | 1 of 8 fails. The others take 1,183 to 2,241 s. |
 
-So 50084 still has little margin. Its fleet is lost, and a wipe destroys messages that others follow. A search takes about 25 wakes, or 700 s, and one that ends can uncover the next gap. Three in a row fill the run.
+So 50084 still had little margin. Its fleet is lost, and a wipe destroys messages that others follow. A search takes about 25 wakes, or 700 s. One that ends releases messages, and only then do the other members learn of the gap and search in their turn.
+Two further changes followed, which are in no other figure here:
+
+| 50084 | Timings | Failed | Last delivery in the others, s |
+| --- | --- | --- | --- |
+| Before | 12 | 1 | 814 to 2,410, with five over 2,000 |
+| A wake counts for 6 s of a search, and not 1.5 s, once a neighbour has given the ID up | 12 | 1 | 814 to 1,953 |
+| And parked bundles outlast the process while the fleet is known only by name | 20 | 0 | 430 to 1,893, median 1,160 |
+
+The first has a cost: a holder that sleeps gets about 5 wakes of the second searcher to show up, where it had 18. The first searcher's search is whole, and no search is shorter than 27 s.
+We had rejected the second at first, since 1 of 8 timings failed with it and without. That failure had the other cause. It applies only to open channels, where no note can outlast a redaction.
 
 On 400 fresh seeds of `--brief --tunnels`, which guided no change:
 
@@ -76,20 +87,19 @@ The padding costs up to 900 bytes for each keeper in each wake in a tunnel. Afte
 | Do not ask a keeper again while only it has answered a look | On 34 slow seeds the median fell from 508 to 417 s, the p90 stayed at 1,206, and failures went from 1 to 2 |
 | Ask by ID after one read in a busy channel too | With that and the last option, the jam of 30 settled in a median of 72 s over eight seeds. Without both it took 64 s, and 68 s before any change. |
 | Compare logs at once with a neighbour whose head is parked here | 50084 failed 2 of 6 timings, and 1 of 6 for any low head. Without it, none of 6 failed. |
-| Note parked bundles on disk also while the fleet is known only by name | 50084 failed 1 of 8 timings with it and without. Such a note could also outlast a redaction. |
+| Halve the last part of a search with each wake that cuts it off, in place of taking off a quarter | The worst passing run of 50084 in 12 fell from 1,953 to 1,882 s |
 | [Link at once while a branch that keepers lack comes from the top down](patches/link-while-descending.patch) | No gain on five seeds at four timings each |
-| Count more of the time between wakes towards a search, or end it with fewer answers | Not built. Both take away from what keeps a held message from being reported missing. |
+| Count more of the time between wakes towards a first search, or end it with fewer answers | Not built. Both take away from what keeps a held message from being reported missing. |
 
 ## One list of wanted IDs
 
 We did not merge holes, loans and backfill, because no trace pointed there. What two keepers have denied is already one stored list, from which both loans and searches start at a wake.
-The phones in the traces had either not got as far as a denial, or had it and lacked a position. [The feed's entry](feed.md#what-was-not-merged) says why a list alone would bring one ancestor for each meeting, and the first open case below shows what that costs.
+The phones in the traces had either not got as far as a denial, or had it and lacked a position. [The feed's entry](feed.md#what-was-not-merged) says why a list alone would bring one ancestor for each meeting.
 
 ## What is left
 
 | Case | Seeds |
 | --- | --- |
-| A long branch lies under a phone's start or retention, and the keepers lack it. Neither the mesh nor a loan sends ancestors there, so it comes at about one message a wake. | 94000136, at most timings |
 | The fleet has lost the channel, and all members are brief wakers in tunnels. Two of them took about 2 s to link at a round trip of 130 ms. | 93300137, 91019992 |
 | At over 30% loss in a tunnel, a wake brings a packet or two | 72000228, and 94000019 at some timings |
 | If keepers stay silent, they deny nothing. A phone whose wakes are under 3 s then never begins a search, and so reports nothing missing. | Seen in one run of 50084, which passed |

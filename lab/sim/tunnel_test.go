@@ -22,6 +22,7 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 		63277:    "a phone must give the keepers its message",
 		72000379: "the only keeper that took a ticket is wiped",
 		91740168: "at 25% loss, a phone must end its search for a message that nobody holds",
+		94030161: "only a neighbour has a branch, while reads of the keepers bring nothing",
 		94000256: "each read begins with a long message that the phone has",
 		91740219: "a backlog is longer than any wake brings",
 		91740029: "at 28% loss, a newcomer must borrow expired messages",
@@ -40,7 +41,6 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		72000345: "at a round trip of 315 ms, a phone's attach is never answered, and it stays behind; the cause is not traced",
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
-		94000136: "a long branch under a phone's retention, which the keepers lack, comes at one message a wake",
 		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
 	} {
 		_, err := briefInTunnels.Try(budgeted(t), seed)

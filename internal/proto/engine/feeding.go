@@ -90,7 +90,8 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 	if c.onVisit && c.putsOffLinks(now) {
 		c.wokeAt = max(c.wokeAt, now.Add(-longestVisit*3/4))
 	}
-	catchesUp := v.Supplied(now) && (behind || v.Lag(now) >= feed.CatchUpLag)
+	// What keepers have denied only neighbours can bring. The reads that still ask for it could take all of a short wake.
+	catchesUp := v.Supplied(now) && (len(v.Denied()) == 0 || !v.Calm()) && (behind || v.Lag(now) >= feed.CatchUpLag)
 	c.setFed(c.meshed() && (c.patient || catchesUp))
 }
 
