@@ -28,8 +28,8 @@ func TestAPhoneThatIsBehindPreviewsAnswersAndSkips(t *testing.T) {
 	for want, page := range map[string]*Page{
 		"m389 m390": newest,
 		"m387 m388": nodetest.Must(preview.Before(newest.Get(0).Position, 2, patience)),
-		"":        nodetest.Must(preview.After(newest.Get(1).Position, 1, patience)),
-		"m390":     nodetest.Must(preview.Next(newest.Get(0).Position, 9, patience)),
+		"":          nodetest.Must(preview.After(newest.Get(1).Position, 1, patience)),
+		"m390":      nodetest.Must(preview.Next(newest.Get(0).Position, 9, patience)),
 	} {
 		if got := pageTexts(page); got != want {
 			t.Errorf("got %q, want %q", got, want)
