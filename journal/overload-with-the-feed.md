@@ -158,9 +158,49 @@ This wait ends by itself: if the keepers are really dead, the phone has nothing 
 
 The doubling of a strain was deleted too. After that case's backlog had gone, over nine members in ten still had no links, and the three jam stories pass without it.
 
+### The result
+
+`bench/cmd/goodput`, real: 480 phones and three keepers in one process on four cores, 20 s of load and 80 s to settle. The builds ran alternately, three times each, on a machine that did nothing else.
+The six rates of one build ran side by side, each on its own cores. The new build is 019a0be2, which is from before mirrors. Offered loads are the new build's, and the old one's were up to 15% lower.
+
+| Offered | aa13b6f9: goodput | Drain, s | Confirmation p99, s | New: goodput | Drain, s | Confirmation p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 48 | 38, 39, 40 | 2 to 4 | 4.5 to 8.1 | 41, 41, 41 | 1 | 0.5 |
+| 73 | 33, 50, 45 | 9 to 22 | 16 to 25 | 67, 67, 64 | 2, 3, 17 | 0.6 to 0.8 |
+| 97 | 34, 43, 18 | 28 to 67 | 29 to 69 | 78, 69, 74 | 18 to 29 | 1.1 to 1.3 |
+| 139 | 13, 50, 35 | 37 to 80 | 37 to 77 | 91, 83, 82 | 23 to 29 | 1.4 to 1.6 |
+| 201 | 17, 28, 27 | 80, and twice never | 82 or more | 93, 92, 75 | 36 to 46 | 1.5 to 2.1 |
+| 315 | 22, 23, 37 | Never | Never | 82, 74, 79 | 52 to 56 | 3.1 to 4.0 |
+
+The new build kept every promise in all 18 runs, and its `wasted_share` was 0.15 to 0.27.
+
+| Target | Result |
+| --- | --- |
+| Three times the best goodput | **Missed:** 2.5, 1.9 and 1.8 times |
+| 90% of the best at three times the capacity | **Met in one run of three:** 89%, 81% and 97%, at 3.5 times |
+| A drain within 1.25 times the backlog over the best rate | Met at the highest load: 1.06, 1.08 and 0.88. **Missed at the others.** A likely cause is that a few phones [waited at a gap](bugs/wanted-message-in-a-skipped-bundle.md), which was fixed afterwards. |
+| A confirmation p99 of 1 s | Met up to 73 offered. **Missed above.** |
+
+### Where the time goes
+
+A delivery takes 33 to 38 µs of CPU under overload, and 24 to 30 µs while a backlog drains. The model took 12 to 20, with no handshakes, index or deposits. No function dominates. These are the shares of one profile of a drain:
+
+| Work | Share | Could it go? |
+| --- | --- | --- |
+| Sending and reading packets in the kernel and the lab's network | 15% | Only with batches, which the lab's sockets lack |
+| Logging: lookups of each message and its cites, and the append | 17% | Partly. Each message is looked up about four times. |
+| The app: reading, decrypting and the lab's record | 15% | No |
+| Commits, and the tally of authors | 14% | The tally's 4% could |
+| The transfer at both ends, with its ciphers | About 10% | No |
+| Allocation and collection | 12% | Partly |
+
+So we estimate the floor with this store at about 15 µs, or 270,000 deliveries a second on four cores. Just under capacity, 44% of the cells are parity, since each follower gets each bundle by itself.
+
 ### What is left
 
-- The rule that a phone stays on the feed unless a keeper sends it away was not built. Ephemeral messages travel only on links, so an awake phone must still link after 20 s. So strain remains, as the reason not to.
+- Strain was not replaced by one rule. A phone now follows the feed when its keepers say that they have room, but where they do not, strain is still what keeps it out of the mesh.
+- `crowd_stays_jammed` passed three runs of four on seven shared cores. In the fourth nothing was lost, but 14 pushes from the time in which the keepers were starved were not made in time.
+  In that time, with packets waiting for seconds, later seats also still pack beside each other.
 - Phones that share a processor do not see a lag of under 150 ms. Some then link, and others read slices from helpers, which took a drain from 165,000 to 120,000 deliveries a second.
 - A follower that is admitted anew and refused loses what was on its way, and so does a read that is replaced for a gap. Together that is about 5% of the bytes.
 - The simulated jam of 30 members settles in 44 to 64 s, as before. There the network is full, and not the processor.
