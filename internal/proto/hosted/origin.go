@@ -49,6 +49,9 @@ type attendance struct {
 	namedAt       mono.Time
 	// One awake member in 2^halvings is to stay in the mesh.
 	halvings uint8
+	// Guides name census, which is of epoch.
+	epoch  uint64
+	census census.Sketch
 	// askers counts the members of the mesh that have asked for room since askersAt.
 	askers   census.Sketch
 	askersAt mono.Time
@@ -113,7 +116,7 @@ func (o origin) Reads() *feed.Server {
 func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 	if guide != nil && o.Large() {
 		guide.Crowd, guide.Members = true, o.someMembers(now)
-		guide.Epoch, guide.Census = o.Census()
+		guide.Epoch, guide.Census = o.steadyCensus()
 		a, size := &o.attendance, o.CoreSize()
 		guide.Core = a.core(a.awake(now, followers, len(o.Peers()), size), size)
 	}
@@ -136,6 +139,16 @@ func (a *attendance) awake(now mono.Time, followers, neighbours, coreSize int) i
 		return followers + meshed
 	}
 	return max(followers+meshed, min(2*a.askers.Members(), 3*coreSize)) // each request goes to one seat
+}
+
+// steadyCensus returns the one for guides, which is renewed only in a new epoch or once the count has grown by half.
+// While a crowd joins, the count changes several times a second, and each new guide goes to every follower.
+func (o origin) steadyCensus() (uint64, census.Sketch) {
+	a := &o.attendance
+	if epoch, present := o.Census(); epoch != a.epoch || a.census == (census.Sketch{}) || 2*present.Members() >= 3*a.census.Members() {
+		a.epoch, a.census = epoch, present
+	}
+	return a.epoch, a.census
 }
 
 // core returns that of a guide, given about how many members are awake. It changes only once that has clearly halved or doubled.
