@@ -1,9 +1,11 @@
 package session
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 )
 
@@ -22,5 +24,21 @@ func TestCallsToAServerThatHasBecomeSlowAreSoonNoLongerRepeated(t *testing.T) {
 	packetsOfCalls()
 	if slow := packetsOfCalls(); slow > 2*quick {
 		t.Errorf("ten calls take %d packets, and took %d while the server was quick", slow, quick)
+	}
+}
+
+func TestAServerThatReadsLateDoesNotRepeatItsAnswerMeanwhile(t *testing.T) {
+	l := newLine(1, link.Secure{})
+	l.call(t, 0, 100)
+	l.run(time.Second, nil)
+	l.ends[server].config.Lag = func() time.Duration { return time.Second }
+	l.ends[server].Handler = func(_ mono.Time, r Request) {
+		l.ends[phone].config.Send = func(netip.AddrPort, []byte) {} // the acknowledgement has yet to be read
+		r.Answer(r.Body)
+	}
+	before := len(l.sent[server])
+	l.call(t, 0, 100)
+	if l.run(900*time.Millisecond, nil); len(l.sent[server])-before > 2 {
+		t.Errorf("it has sent %d packets", len(l.sent[server])-before)
 	}
 }
