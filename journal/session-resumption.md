@@ -35,7 +35,7 @@ The 112 bytes are the room of three looks. A phone whose looks fit only in a pla
 - **A renewed ticket keeps its expiry.** Otherwise somebody who once read a ticket key could follow a phone's chain of secrets for ever. An expiry in the ticket also spreads the full handshakes over the day, where dropping a key would cause them all at once.
 - **No new key exchange in a resumed session** (`psk_ke`, not `psk_dhe_ke`). One exchange and a new key cost about 100 µs, which is more than all the rest of a wake. The [threat model](../docs/threat-model.md) states the price.
 - **Old nodes need no code.** A phone asks for a ticket in the padding of its hello, which an old keeper ignores, and sends the new kind of hello only to a keeper that has issued one.
-  If that keeper is rolled back to an old release, the phone's next hello goes unanswered, and the one after it, 10 s later, is plain.
+  If that keeper is rolled back to an old release, the phone's next hello goes unanswered, and the one after it, 10 s later, is plain. An urgent call now [waits 30 s](storms.md#hellos) for that.
 - **A full table of sessions evicts.** It used to turn hellos away, which capped wakes at 262,144 in 25 s, or 10,500 a second. I rejected forgetting an unproved session after 2 s: a phone that wakes, and sends a message 5 s later, would wait a second for its dead session.
 
 ## Not done
