@@ -73,7 +73,7 @@ func newFront(g *Group, port udp.Port) *front {
 	rand.Read(seed[:])
 	f.endpoint = session.New(session.Config{
 		Key: g.config.Key, Suite: link.Secure{}, Entropy: mathrand.NewChaCha8(seed), Jobs: &f.jobs, Send: f.send, Back: g.inbox.putCall,
-		Shares: len(g.config.Ports),
+		Shares: len(g.config.Ports), Lag: f.lag,
 	})
 	f.endpoint.Handler, f.endpoint.Tickets = f.handle, &g.tickets
 	f.endpoint.SetFlushLimit(cellsInTurn)
@@ -185,8 +185,12 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 
 func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
 	packet, ofKeeper := consent.Peek(d.Data), f.group.isKeeper(d.Addr)
-	// A phone whose probes wait for the engine sends more of them, and then tries a tunnel.
-	if answer := fallback.Answer(packet, f.group.key); answer != nil {
+	// A phone whose probes wait for the engine sends more of them, and then tries a tunnel. But phones whose hellos are
+	// dropped all probe, and the answers would keep the front behind.
+	if answer := fallback.Answer(packet, f.group.key); answer != nil && behind {
+		f.counts.TurnedAway++
+		return
+	} else if answer != nil {
 		f.counts.PacketsIn, f.counts.BytesIn = f.counts.PacketsIn+1, f.counts.BytesIn+uint64(len(d.Data))
 		f.consent.In(d.Addr, d.Data)
 		f.send(d.Addr, answer)

@@ -178,6 +178,13 @@ func TestAProbeOfTheWayIsAnsweredWhileTheEngineIsBusy(t *testing.T) {
 		if got := kindsOf(b.takeSent()); !slices.Equal(got, []byte{answer}) {
 			t.Errorf("a probe with the keeper's key and one with another got %x", got)
 		}
+		b.mu.Lock()
+		b.socketWait = 2 * longWait
+		b.mu.Unlock()
+		b.coming <- udp.Datagram{Addr: phoneAddr, Data: slices.Concat([]byte{probe}, []byte("a token!"), keeperKey.Public().(ed25519.PublicKey))}
+		if synctest.Wait(); len(b.takeSent()) > 0 {
+			t.Error("a front that is behind has answered one")
+		}
 	})
 }
 
