@@ -65,7 +65,18 @@ We did not reproduce 20 full handshakes a phone. Both rigs made about one for ea
 ## What only real processes showed
 
 Up to a third of a slow keeper's packets were probes for [a tunnel](../docs/network.md#tunnels), half of them of 1,096 bytes. A phone takes slow keepers for a sign of a bad way, and the simulator does not run that code.
-The probes waited for the engine, which dropped them. The fronts now answer them, and a phone repeats no kind that has been answered. They were still a quarter of the packets while a front itself was late.
+The probes waited for the engine, which dropped them. The fronts now answer them, and a phone repeats no kind that has been answered.
+
+A front in the lab never learnt how long its packets had waited, so the rule that drops hellos when it is behind had not been run under load. It now learns that, as on a real socket.
+
+| Real, one keeper, while 1,800 phones join within 15 s | Packets in a second, from 10 to 20 s | Of those, probes | Sent | Full handshakes by 20, 30, 40 and 50 s |
+| --- | --- | --- | --- | --- |
+| The front does not know that it is behind | 1,763 | 512 | 2,483 | 1,650, 1,768, 1,816, 1,855 |
+| It knows, drops hellos, and answers probes | 2,896 | 1,278 | 1,449 | 374, 523, 1,198, 1,783 |
+| **It drops probes too** | 4,193 | 1,900 | 214 | 354, 983, 1,380, 1,795 |
+
+The front can handle about 4,400 packets a second. In the first row it was still full at 60 s, and in the other two it had room from 40 and 30 s on. But both made **no handshake at all from 10 to 20 s**:
+a phone whose hellos are dropped sends more of them, and probes. The next steps are to let a front that is behind take some hellos, and to space out a search's probes.
 
 ## Wrong guesses, and what is left
 

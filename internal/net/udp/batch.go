@@ -92,6 +92,11 @@ func (p *plainPort) ReadBatch() ([]Datagram, time.Duration, error) {
 			size, from, more = waiting.Poll(rest[:longestDatagram])
 		}
 	}
+	if timed, ok := p.conn.(interface {
+		Waited(period time.Duration) time.Duration
+	}); ok {
+		return p.read, timed.Waited(time.Minute), nil
+	}
 	return p.read, 0, nil
 }
 
