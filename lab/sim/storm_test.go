@@ -6,7 +6,7 @@ import (
 	"kestrel.example/skein/lab/scenario"
 )
 
-// With a standing crew each member would find about 40 links, and send over 1,000 packets.
+// With a standing crew each member would seek about 40 links, and send over 500 packets in this time.
 func TestJoiningAVeryLargeKeptChannelTakesFewPackets(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Parse([]byte(`warmup = "24s"
