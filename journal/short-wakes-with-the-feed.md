@@ -103,7 +103,7 @@ The phones in the traces had either not got as far as a denial, or had it and la
 | The fleet has lost the channel, and all members are brief wakers in tunnels. Two of them took about 2 s to link at a round trip of 130 ms. | 93300137, 91019992 |
 | At over 30% loss in a tunnel, a wake brings a packet or two | 72000228, and 94000019 at some timings |
 | If keepers stay silent, they deny nothing. A phone whose wakes are under 3 s then never begins a search, and so reports nothing missing. | Seen in one run of 50084, which passed |
-| A linked phone never comes to use the fleet, so the keepers never get a message that it holds. The cause is not traced, and the seed failed before these changes too. | 94040089 |
+| The keepers never get the messages, since no member has the fleet. The trace shows no call that attaches it, so the simulated app may be at fault. The seed failed before these changes too. | 94040089 |
 | [A report crosses a claim](bugs/report-crosses-claim.md), which is a limit | 94013210 |
 
 ## Fresh seeds
