@@ -181,6 +181,23 @@ The new build kept every promise in all 18 runs, and its `wasted_share` was 0.15
 | A drain within 1.25 times the backlog over the best rate | Met at the highest load: 1.06, 1.08 and 0.88. **Missed at the others.** A likely cause is that a few phones [waited at a gap](bugs/wanted-message-in-a-skipped-bundle.md), which was fixed afterwards. |
 | A confirmation p99 of 1 s | Met up to 73 offered. **Missed above.** |
 
+The same benchmark ran again at af7c9761, which has that fix and mirrors, with 70 s to settle. The host was busier during the first run of aa13b6f9.
+
+| Offered | aa13b6f9: goodput | New: goodput | Drain, s | Confirmation p99, s |
+| --- | --- | --- | --- | --- |
+| 48 | 29, 40, 38 | 41, 41, 41 | 1 | 0.5 |
+| 73 | 17, 49, 40 | 66, 68, 64 | 2 to 3 | 0.5 to 0.8 |
+| 97 | 17, 50, 34 | 86, 86, 80 | 4 to 5 | 0.9 to 1.1 |
+| 137 | 16, 32, 30 | 86, 106, 87 | 11, 8, 10 | 1.2 to 1.6 |
+| 194 | 15, 50, 21 | 105, 109, 84 | 39, 23, 20 | 1.6 to 2.1 |
+| 313 | 22, 41, 29 | 102, 120, 98 | 40, 22, 25 | 2.3 to 4.4 |
+
+The best goodput is 3.7, 2.4 and 2.4 times that of aa13b6f9, so the target is missed but for that first run. At the highest load it is 98%, 100% and 100% of the best, and the drain takes 0.98, 0.67 and 0.58 of the backlog over the best rate.
+So those two targets are met there. At 194 the drains took 2.3, 1.5 and 0.9 of it. Every promise held in all 18 runs.
+
+With 720 phones on three cores and the keepers on three others, goodput was 162 at 199 offered and 175 at 464 (real, one run each).
+Channels without keepers did not change: `worlds groups` (40), `worlds quick` (16) and `rates` gave the same figures before and after this work (simulated, before mirrors).
+
 ### Where the time goes
 
 A delivery takes 33 to 38 µs of CPU under overload, and 24 to 30 µs while a backlog drains. The model took 12 to 20, with no handshakes, index or deposits. No function dominates. These are the shares of one profile of a drain:
@@ -199,7 +216,9 @@ So we estimate the floor with this store at about 15 µs, or 270,000 deliveries 
 ### What is left
 
 - Strain was not replaced by one rule. A phone now follows the feed when its keepers say that they have room, but where they do not, strain is still what keeps it out of the mesh.
-- `crowd_stays_jammed` passed three runs of four on seven shared cores. In the fourth nothing was lost, but 14 pushes from the time in which the keepers were starved were not made in time.
+- `peak_with_delay_jams` passed once on seven shared cores, and settled in 10 of its 30 s. At af7c9761 it failed, on a machine with three times the load: the keepers fell behind under their kills, and 5,000 messages were parked at one phone.
+  We did not find out whether the load or a change in between did that.
+- `crowd_stays_jammed` passed four runs of five on seven shared cores, since the fix for [a follower that stayed strained](bugs/follower-stays-strained.md). In the other nothing was lost, but 14 pushes from the time in which the keepers were starved were not made in time.
   In that time, with packets waiting for seconds, later seats also still pack beside each other.
 - Phones that share a processor do not see a lag of under 150 ms. Some then link, and others read slices from helpers, which took a drain from 165,000 to 120,000 deliveries a second.
 - A follower that is admitted anew and refused loses what was on its way, and so does a read that is replaced for a gap. Together that is about 5% of the bytes.
