@@ -42,6 +42,8 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
 		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
+		91019992: "the fleet has lost the channel, and all its members are brief wakers in tunnels",
+		94040089: "no member ever has the fleet; the cause is not traced, and may lie in the simulated app",
 	} {
 		_, err := briefInTunnels.Try(budgeted(t), seed)
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
