@@ -73,9 +73,15 @@ class Record:
         self.follows: dict[str, str] = {}
         # kept has, for each author, how many of its messages are known to be kept.
         self.kept: dict[Node, int] = collections.Counter()
+        # turns lets one thread at a time send for an author. Otherwise `sent` might not be in the order of sending.
+        self.turns: dict[Node, threading.Lock] = {}
         self.syncs, self.wrong = collections.Counter(), []
 
     def send(self, author: Node, size: int = 200) -> str:
+        with self.turns.setdefault(author, threading.Lock()):
+            return self.send_alone(author, size)
+
+    def send_alone(self, author: Node, size: int) -> str:
         text, began = payload(f"{author.n}-{len(self.sent[author])}-{os.urandom(4).hex()}", size), now()
         read = [m["id"] for m in author.ok("GET", "/messages?before=end&limit=1")["messages"] if "id" in m]
         while "id" not in (reply := author.post(text, text[:30].split()[0])[1]):

@@ -46,7 +46,7 @@ def case(net: Net) -> tuple[bool, str]:
     flows("after its return")
     began = now()
     record.expect(until(most_follow, 300, 2), "the phones do not follow again")
-    note(f"most follow again after {now() - began:.0f} s")
+    note(f"{len(followers(phones))} follow again after {now() - began:.0f} s")
     record.wrong += crashes(net)
     return record.verdict(phones, ", ".join(figures))
 

@@ -49,7 +49,7 @@ def case(net: Net) -> tuple[bool, str]:
         net.cut("only the mirror", [phone], [k for k in fleet.keepers if k is not mirror])
         if way == "revocation":
             invite = next(m["invite"] for m in mod.ok("GET", "/members")["members"] if m["key"] == phone.key)
-            mod.ok("POST", f"/invites/{invite}/revoke", {"except": [phone.key]}, timeout=40)
+            mod.ok("POST", f"/invites/{invite}/revoke", {"except": [phone.key], "partial": True}, timeout=40)
         else:
             mod.ok("PUT", f"/members/{phone.key}", {"role": "none"}, timeout=40)
         mod.ok("POST", "/sync?by=keepers", timeout=40)
