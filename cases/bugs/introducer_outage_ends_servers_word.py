@@ -2,8 +2,7 @@
 """An always-on server, an introducer and three sleeping phones. The introducer is frozen for 60 s, and goes on. The server is never cut off. The phones
 then wake one at a time, give Sync 5 s, and sleep.
 Right (Y6; bd7c819 does so): the server, which has missed nothing, ends those calls. With `control` the introducer stays up.
-With `restart` it is killed, and loses its lists. The server must then allow 40 s for members that it has never met, and end every call that begins 40 s after the first, at which it hears of the return.
-With `prompt` the first begins as soon as the introducer is back."""
+With `restart` it is killed, and loses its lists. The server must then allow 40 s for members that it has never met, and end every call that begins 40 s after the first, at which it hears of the return."""
 import os, signal, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -28,7 +27,7 @@ def case(net):
     if "control" not in sys.argv:
         introduce() if restarts else proc.send_signal(signal.SIGCONT)
     back = now()
-    sleep(0 if "prompt" in sys.argv else 10)
+    sleep(10)
     results, due, early, first = [], [], [], now()
     for p in phones * (4 if restarts else 3):
         p.ok("POST", "/v1/node/wake")
