@@ -6,7 +6,7 @@ No record had a false `Sync`, a lost message or a leak. One promise was **broken
 ## How
 
 `cases/recorded/keepers_run.py` runs unchanged keepers with 1,024 channels. 32 phones look and deposit, and all answers that carry a view are recorded. An author tries a message only once at a time, so a retry seldom hides a loss.
-A power loss is ext4's shutdown with no flush. The load was light: a few hundred messages a second were kept.
+A power loss is ext4's shutdown with no flush. A few hundred messages a second were kept, and in one run about 2,500.
 
 The older cases have too few channels to be opened on demand. So they ran on a *forced* build, which does that for any folder and always copies its journal. It takes 0.7 s for each channel, or 0.1 s for one that is asked for.
 
@@ -30,6 +30,7 @@ The older cases have too few channels to be opened on demand. So they ran on a *
 | `keepers_run.py kill,all_power,all_twice,twice,rollback,damage,wipe,full` | Passed, with 29,430 kept messages and 29,541 pairs of looks |
 | `keepers_run.py kill,twice,power,all_twice,full`, from aa13b6f9 | Passed, with 15,999 and 15,987 |
 | `keepers_run.py power,all_power,all_twice,twice,rollback,damage,wipe,full`, after the fix | Passed, with 35,477 and 35,489 |
+| The same without `damage`, from 256 phones that rest for 1 ms | Passed, with 174,825 and 175,995 |
 | Forced, 620101: `channels_run.py keepers=3,allkept,owned,moderate,pockets,power,quota,kgap=10,secs=80,phones=8,channels=8,rate=30` | Passed, with 2,282 sends and 149 faults |
 | Forced, 620102: `pushes_run.py keepers=3,owned,churn,secs=70` | Passed, with 1,006 pushes, but only 3 faults |
 | Forced, 620103: as 620101, with `keepers=3,allkept,pockets,full,rollback,joins,kgap=12` | Passed, with 2,452 sends and 244 faults |
