@@ -223,3 +223,5 @@ So we estimate the floor with this store at about 15 µs, or 270,000 deliveries 
 - Phones that share a processor do not see a lag of under 150 ms. Some then link, and others read slices from helpers, which took a drain from 165,000 to 120,000 deliveries a second.
 - A follower that is admitted anew and refused loses what was on its way, and so does a read that is replaced for a gap. Together that is about 5% of the bytes.
 - The simulated jam of 30 members settles in 44 to 64 s, as before. There the network is full, and not the processor.
+
+`peak_with_delay_jams` asks for twelve cores. Given those, at 29e62ffe, it passed and settled 11 s after the load (real, one run, beside a test suite). Its one failure since the cure was on seven cores with a load average of 160 to 220, so it stays out of the open cases.
