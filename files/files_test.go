@@ -28,6 +28,7 @@ import (
 	"kestrel.example/skein/internal/format/filesign"
 	. "kestrel.example/skein/internal/nodetest"
 	"kestrel.example/skein/internal/s3test"
+	"kestrel.example/skein/internal/unmet"
 )
 
 const mib = 1 << 20
@@ -119,7 +120,7 @@ func TestWithS3(t *testing.T) {
 		"size limits": sizeLimits, "write access": writeAccess, "killed upload": killedUpload, "killed download": killedDownload,
 		"interrupted upload": interruptedUpload, "flaky network": flakyNetwork, "concurrent calls": concurrentCalls,
 		"two clients on one folder": twoClients, "constant memory": constantMemory, "text during an upload": textDuringUpload,
-		"two folders and one path": twoFoldersOnePath,
+		"two folders and one path": twoFoldersOnePath, "two names of one path": twoNamesOfOnePath,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -479,6 +480,22 @@ func twoFoldersOnePath(t *testing.T, s s3test.Server) {
 	if got := Must(os.ReadFile(path)); !bytes.Equal(got, content(size)) {
 		t.Errorf("the path has %d bytes, which are not the file that was finished last", len(got))
 	}
+}
+
+func twoNamesOfOnePath(t *testing.T, s s3test.Server) {
+	d, dir, link := newDevice(t, s), t.TempDir(), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(dir, link); err != nil {
+		t.Skip(err)
+	}
+	const size = 2 * mib
+	long, short, path := d.put(t, size), d.put(t, 100), filepath.Join(dir, "photo")
+	err := d.Download(Context(t), long, path, func(done, _ int64) {
+		if done == size/2 {
+			Check(d.Download(Context(t), short, filepath.Join(link, "photo"), nil))
+		}
+	})
+	whole := bytes.Equal(Must(os.ReadFile(path)), content(size))
+	unmet.Bound(t, err == nil && whole, "the path should have the file that was finished last: that is %v, and the error is %v", whole, err)
 }
 
 func constantMemory(t *testing.T, s s3test.Server) {
