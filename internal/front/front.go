@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// A front whose packets wait for over longWait drops hellos unread. So it catches up, and the sessions that stand lose no packets.
+	// A front whose packets wait for over longWait drops most hellos unread. So it catches up, and the sessions that stand lose no packets.
 	longWait = 100 * time.Millisecond
 	// writeEvery is how many packets a front gathers at most before it sends them.
 	writeEvery = 256
@@ -60,6 +60,7 @@ type front struct {
 	counts    Counts
 	budget    budget
 	postponed postponed
+	hellos    helloShares
 	delays    Delays
 	// cameAt is when the packet that is being handled reached the socket.
 	cameAt mono.Time
@@ -193,6 +194,9 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 
 func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
 	packet, ofKeeper := consent.Peek(d.Data), f.group.isKeeper(d.Addr)
+	if behind {
+		f.hellos.packets++
+	}
 	// A phone whose probes wait for the engine sends more of them, and then tries a tunnel. But phones whose hellos are
 	// dropped all probe, and the answers would keep the front behind.
 	if answer := fallback.Answer(packet, f.group.key); answer != nil && behind {
@@ -210,7 +214,7 @@ func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
 	}
 	f.counts.PacketsIn++
 	f.counts.BytesIn += uint64(len(d.Data))
-	if behind && session.IsHello(packet) {
+	if behind && session.IsHello(packet) && !f.hellos.take(now, packet) {
 		f.counts.TurnedAway++
 		return
 	}

@@ -201,7 +201,7 @@ func TestAStalePacketIsDroppedUnlessItIsASiblings(t *testing.T) {
 	})
 }
 
-func TestNoSessionBeginsWhileAFrontIsBehindButThoseThatStandGoOn(t *testing.T) {
+func TestAFrontThatFallsBehindDropsHellosButSessionsThatStandGoOn(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		setWait := func(wait time.Duration) {
 			b.mu.Lock()
