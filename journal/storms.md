@@ -76,7 +76,20 @@ A front in the lab never learnt how long its packets had waited, so the rule tha
 | **It drops probes too** | 4,193 | 1,900 | 214 | 354, 983, 1,380, 1,795 |
 
 The front can handle about 4,400 packets a second. In the first row it was still full at 60 s, and in the other two it had room from 40 and 30 s on. But both made **no handshake at all from 10 to 20 s**:
-a phone whose hellos are dropped sends more of them, and probes. The next steps are to let a front that is behind take some hellos, and to space out a search's probes.
+a phone whose hellos are dropped sends more of them, and probes.
+
+Two changes answer that. Unit tests check the counts below, but **neither change has been measured under load**, and the shares are estimates.
+
+- A front that is behind takes one resumption for every 16 packets that it reads, and one full hello for every 64. At 4,400 packets a second, that allows 275 and 68 a second.
+  A share of packets grows with the machine, which a fixed rate would not. A front may also be behind with few packets, so a hello passes once its kind has been refused for 100 ms.
+- A search sends fewer rounds of probes. It dials at the same times as before, so a blocked network finds its tunnel as soon. The four rounds before the first dial stay, since fewer would send more lossy phones into tunnels.
+  So a phone whose dials are refused at once saves little.
+
+| Rounds of probes | Before | After |
+| --- | --- | --- |
+| While a dial hangs | 10 in 1.8 s | 6 in 1.8 s, and a last one at 3.4 s |
+| With no tunnel to try, in the first search | 4 | 2 |
+| With none, in each later search | 4 | 1 |
 
 ## Wrong guesses, and what is left
 

@@ -16,8 +16,6 @@ const (
 	udpPatience = 700 * time.Millisecond
 	// dialEvery is the head start of each tunnel on the next, unless it fails sooner.
 	dialEvery = 300 * time.Millisecond
-	// searchProbes is the most that a search sends each server over UDP. If all are lost, a tunnel is no mistake.
-	searchProbes = 10
 )
 
 var errNoTunnel = errors.New("no tunnel is named")
@@ -28,6 +26,19 @@ type attempt struct {
 	err    error
 }
 
+// probePauses returns the pauses between a search's rounds of probes over UDP. The servers may be silent because they are
+// overloaded, so the rounds are close only before the first dial, where a few lost packets could lead into a needless tunnel.
+func probePauses(hasTunnels, failedBefore bool) []time.Duration {
+	switch {
+	case hasTunnels:
+		return []time.Duration{probeEvery, probeEvery, probeEvery, 2 * probeEvery, 4 * probeEvery, 8 * probeEvery}
+	case failedBefore:
+		return nil
+	default:
+		return []time.Duration{2 * probeEvery}
+	}
+}
+
 // search races UDP against the servers' tunnels, and uses the first that serves better than the present way.
 // It reports whether it has run to its end.
 func (w *Way) search(ctx context.Context, servers []Server) bool {
@@ -35,7 +46,8 @@ func (w *Way) search(ctx context.Context, servers []Server) bool {
 	defer cancel()
 	patience := udpPatience
 	w.mu.Lock()
-	if w.silence.broken = w.silence.broken && w.failure != nil && w.silence.anybody.count < doubtAfter; w.last != "" {
+	failedBefore := w.failure != nil
+	if w.silence.broken = w.silence.broken && failedBefore && w.silence.anybody.count < doubtAfter; w.last != "" {
 		patience = 0
 	}
 	w.mu.Unlock()
@@ -49,7 +61,7 @@ func (w *Way) search(ctx context.Context, servers []Server) bool {
 		}
 	}()
 	probe, dial := time.After(0), time.After(patience)
-	for probes, all := 0, len(waiting); ; {
+	for pauses, all := probePauses(len(waiting) > 0, failedBefore), len(waiting); ; {
 		select {
 		case <-ctx.Done():
 			return false
@@ -62,8 +74,8 @@ func (w *Way) search(ctx context.Context, servers []Server) bool {
 			return false
 		case <-probe:
 			servers, _ = w.servers()
-			if w.probeUDP(servers); probes < searchProbes-1 {
-				probe, probes = time.After(probeEvery), probes+1
+			if w.probeUDP(servers); len(pauses) > 0 {
+				probe, pauses = time.After(pauses[0]), pauses[1:]
 			}
 		case <-dial:
 			if all == 0 {
