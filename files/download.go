@@ -13,11 +13,11 @@ import (
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// partialPath names the file that a download writes until it is whole. The name depends on the client's folder,
-// because only clients that share a folder take turns. A retry gets the same name, and so replaces what a killed download has left.
-func (c *Client) partialPath(path string) string {
-	folder := sha256.Sum256([]byte(c.dir))
-	return fmt.Sprintf("%s.%x.skein-partial", path, folder[:4])
+// partialPath names the file that a download writes until it is whole. The name depends on the client's folder and on the file,
+// because only downloads that share both always take turns. A retry gets the same name, and so replaces what a killed download has left.
+func (c *Client) partialPath(path string, ref Ref) string {
+	download := sha256.Sum256(fmt.Appendf(nil, "%x %s", ref.fields.IndexHash, c.dir))
+	return fmt.Sprintf("%s.%x.skein-partial", path, download[:8])
 }
 
 // Download writes a file to path, and replaces any file there. The path gets the whole verified file, or is left as it was.
@@ -46,7 +46,7 @@ func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Pr
 	}
 	content, err := decrypt(&partReader{ctx: ctx, store: c.store, ref: ref, index: x, saved: saved})
 	if err == nil {
-		err = writeWhole(path, c.partialPath(path), content, progress)
+		err = writeWhole(path, c.partialPath(path, ref), content, progress)
 	}
 	saved.Close()
 	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {

@@ -28,7 +28,6 @@ import (
 	"kestrel.example/skein/internal/format/filesign"
 	. "kestrel.example/skein/internal/nodetest"
 	"kestrel.example/skein/internal/s3test"
-	"kestrel.example/skein/internal/unmet"
 )
 
 const mib = 1 << 20
@@ -495,7 +494,9 @@ func twoNamesOfOnePath(t *testing.T, s s3test.Server) {
 		}
 	})
 	whole := bytes.Equal(Must(os.ReadFile(path)), content(size))
-	unmet.Bound(t, err == nil && whole, "the path should have the file that was finished last: that is %v, and the error is %v", whole, err)
+	if err != nil || !whole {
+		t.Errorf("the path should have the file that was finished last: that is %v, and the error is %v", whole, err)
+	}
 }
 
 func constantMemory(t *testing.T, s s3test.Server) {

@@ -51,3 +51,8 @@ If that keeper recovers in the same wake, a look might count it though it lacks 
 The change keeps two folders apart, and its test passes. **An older hole remains.** The lock is on the path as it is spelled, but the partial file is the same through a symbolic link.
 With one folder, two files and two spellings, one download returned nil, and the path ended with 2 MiB that were neither file (real, against SeaweedFS).
 `TestWithS3/two_names_of_one_path` is expected to fail. Adding the reference's hash to the partial file's name should cure it.
+
+## What followed
+
+The downloads are fixed. The shorter search was taken out, with the test of its speed ([patch](patches/shorter-repeated-search.patch)), since a margin for one slow seed is not worth more wrong give-ups.
+So seed 50084 again depends on timing: before that change it passed 7 of 8 perturbed timings. The rarer fault that was there before stays open.

@@ -11,3 +11,4 @@ Two downloads to one path through different folders are still not kept apart, an
 **Test.** `TestWithS3/two_clients_on_one_folder`.
 
 **Through two folders.** The locks are in the folder, so two clients with different folders still shared the partial file. Its name now includes a hash of the folder. `TestWithS3/two_folders_and_one_path` shows it.
+A symbolic link gave one destination two names, and so two locks. The hash therefore covers the file too (`two_names_of_one_path`).

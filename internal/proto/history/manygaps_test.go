@@ -62,21 +62,3 @@ func TestAMomentsStayCountsWithTheBreakBeforeIt(t *testing.T) {
 		}
 	}
 }
-
-func TestASearchThatANeighbourHasMadeInVainTakesFewerStays(t *testing.T) {
-	for away, most := range map[time.Duration]int{20 * time.Second: 15, 100 * time.Millisecond: 100} {
-		p, a := newPlay(t, at(5), frame.Passed)
-		a.Seek(p.now, at(5))
-		stays, began, peers := 0, p.now, a.peers
-		for ; len(a.Missing) == 0 && stays <= most; stays++ {
-			p.run(1400*time.Millisecond, nil)
-			a.peers = nil
-			a.Down(p.now, peers[0])
-			p.now, a.peers = p.now.Add(away), peers
-			a.Up(p.now, peers[0])
-		}
-		if took := p.now.Sub(began); stays > most || took < history.MissingAfter {
-			t.Errorf("with breaks of %v, the report takes %d stays and %v", away, stays, took)
-		}
-	}
-}

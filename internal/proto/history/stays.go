@@ -20,10 +20,6 @@ const mostCutOff = 8
 // leastStay is what a stay adds at least to a search that it has resumed. On a bad line the links take most of each wake.
 const leastStay = 1500 * time.Millisecond
 
-// leastRepeatedStay takes its place once a neighbour has given the ID up, which it does only after a search of its own.
-// The messages that this has released reach the others only then, and each would otherwise search for as long again.
-const leastRepeatedStay = 4 * leastStay
-
 // stay is the time since the member last got a first link.
 type stay struct {
 	// since is when a gap was first reviewed in it, or 0.
@@ -46,11 +42,7 @@ func (h *History) credit(g *gap, step time.Duration) time.Duration {
 	if s.owed[g.id] = max(0, owed-step); credited || g.wait.Unheld == 0 {
 		return max(0, step-owed)
 	}
-	least := leastStay
-	if g.finding.Stances[frame.Passed] > 0 {
-		least = leastRepeatedStay
-	}
-	s.owed[g.id] = max(0, min(s.after, least)-step)
+	s.owed[g.id] = max(0, min(s.after, leastStay)-step)
 	return step + s.owed[g.id]
 }
 
