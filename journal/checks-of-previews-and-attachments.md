@@ -34,3 +34,9 @@ Two first drafts of the cases were wrong. One expected 400 for `before=`, which 
 ## Not checked
 
 A full disk or a minute's stall during a transfer, TLS, `mobile` beyond its own tests, and previews beside mirrors on real nodes.
+
+## Fresh seeds on the merged code
+
+Of 200 seeds of `fuzz --previews` from 95000000, three fail with "a preview has a message that is not kept": 95000094, 95000108 and 95000135. We traced the first two.
+In both, a fault rolled back or wiped two or three keepers just before the check looked at their disks. `checkKept` is meant to leave such runs out, but only knows the faults that aim at keepers by name.
+So those two look like the check's mistake. It is unchanged, since a change to it needs a second reader.

@@ -43,7 +43,7 @@ Two further changes followed, which are in no other figure here:
 | 50084 | Timings | Failed | Last delivery in the others, s |
 | --- | --- | --- | --- |
 | Before | 12 | 1 | 814 to 2,410, with five over 2,000 |
-| A wake counts for 6 s of a search, and not 1.5 s, once a neighbour has given the ID up | 12 | 1 | 814 to 1,953 |
+| A wake counts for 6 s of a search, and not 1.5 s, once a neighbour has given the ID up ([taken out again](check-of-late-changes-to-the-feed.md#what-followed)) | 12 | 1 | 814 to 1,953 |
 | And parked bundles outlast the process while the fleet is known only by name | 20 | 0 | 430 to 1,893, median 1,160 |
 
 The first has a cost: a holder that sleeps gets about 5 wakes of the second searcher to show up, where it had 18. The first searcher's search is whole, and no search is shorter than 27 s.
