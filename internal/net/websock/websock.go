@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -28,9 +29,19 @@ const (
 	maxQueue = 128 << 10
 )
 
+// Socket is the part of a [websocket.Conn] that a Conn uses.
+type Socket interface {
+	Reader(context.Context) (websocket.MessageType, io.Reader, error)
+	Write(context.Context, websocket.MessageType, []byte) error
+	Ping(context.Context) error
+	Close(websocket.StatusCode, string) error
+	CloseNow() error
+	SetReadLimit(bytes int64)
+}
+
 // Conn carries packets over a WebSocket.
 type Conn struct {
-	socket *websocket.Conn
+	socket Socket
 	filled chan struct{}
 
 	mu      sync.Mutex // guards all below
@@ -48,7 +59,7 @@ type Handler struct {
 }
 
 // New takes over socket.
-func New(socket *websocket.Conn) *Conn {
+func New(socket Socket) *Conn {
 	socket.SetReadLimit(maxQueue)
 	return &Conn{socket: socket, filled: make(chan struct{}, 1)}
 }

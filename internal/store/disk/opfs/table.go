@@ -1,0 +1,113 @@
+//go:build js
+
+package opfs
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"syscall/js"
+)
+
+// ErrDamaged means that a folder has files, but no table that names them.
+var ErrDamaged = errors.New("both copies of the folder's table of files are damaged")
+
+var slotNames = [2]string{"table-a", "table-b"}
+
+// slotStep is the unit in which a slot grows, in bytes. It is also the least room to spare, so that a rename works on a full quota.
+const slotStep = 4096
+
+// table names the stored files. It has two slots, and each holds
+//
+//	SHA-256 of the JSON | JSON | a zero byte | anything
+//
+// The valid slot with the higher serial counts. A change flushes one slot, which its serial picks, while the other has the last
+// change on disk. It then copies that to the other slot, so that damage to either loses nothing.
+type table struct {
+	content
+	slots [2]*handle
+}
+
+type content struct {
+	ID     string
+	Serial uint64
+	Names  map[string]uint64
+}
+
+// openTable makes a table only if the folder is empty.
+func openTable(dir js.Value, empty bool) (_ *table, err error) {
+	t := &table{}
+	defer func() {
+		for _, slot := range t.slots {
+			if err != nil && slot != nil {
+				slot.close()
+			}
+		}
+	}()
+	for i, name := range slotNames {
+		if t.slots[i], err = openHandle(dir, name); err != nil {
+			return nil, err
+		}
+		stored := make([]byte, t.slots[i].size)
+		if _, err := t.slots[i].ReadAt(stored, 0); err != nil {
+			return nil, err
+		}
+		if found := decode(stored); found.Serial > t.Serial {
+			t.content = found
+		}
+	}
+	if t.Serial == 0 && !empty {
+		return nil, ErrDamaged
+	}
+	if t.Serial == 0 {
+		t.content = content{ID: rand.Text(), Names: map[string]uint64{}}
+		return t, t.change(func(map[string]uint64) {})
+	}
+	return t, t.slots[t.Serial%2].flush() // a worker may have been killed between its write and its flush
+}
+
+// decode returns zero for a slot that is not valid.
+func decode(stored []byte) (c content) {
+	if len(stored) < sha256.Size {
+		return c
+	}
+	text, _, _ := bytes.Cut(stored[sha256.Size:], []byte{0})
+	if sha256.Sum256(text) != [sha256.Size]byte(stored) || json.Unmarshal(text, &c) != nil {
+		return content{}
+	}
+	return c
+}
+
+// change edits the names durably, or leaves them as they were.
+func (t *table) change(edit func(names map[string]uint64)) error {
+	next := content{t.ID, t.Serial + 1, maps.Clone(t.Names)}
+	edit(next.Names)
+	text, _ := json.Marshal(next) // strings and numbers always encode
+	sum := sha256.Sum256(text)
+	encoded := slices.Concat(sum[:], text, []byte{0})
+	room := int64(len(encoded))
+	if len(next.Names) > len(t.Names) {
+		room += slotStep
+	}
+	for _, slot := range t.slots {
+		if slot.size < room {
+			if err := slot.Append(make([]byte, room+slotStep-slot.size), nil); err != nil {
+				return err
+			}
+		}
+	}
+	first, second := t.slots[next.Serial%2], t.slots[t.Serial%2]
+	if _, err := first.WriteAt(encoded, 0); err != nil {
+		return err
+	}
+	if err := first.flush(); err != nil {
+		return err
+	}
+	t.content = next
+	_, _ = second.WriteAt(encoded, 0) // the first slot has it
+	return nil
+}
