@@ -93,14 +93,17 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c := &Client{maxSize: cmp.Or(config.MaxSize, filesign.DefaultMaxSize), store: store}
+	if inMemory {
+		return c, nil
+	}
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("the folder for transfers: %w", err)
 	}
-	dir, err := filepath.Abs(config.Dir)
+	c.dir, err = filepath.Abs(config.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("the folder for transfers: %w", err)
 	}
-	c := &Client{dir: dir, maxSize: cmp.Or(config.MaxSize, filesign.DefaultMaxSize), store: store}
 	return c, c.deleteAbandoned()
 }
 

@@ -19,6 +19,9 @@ import (
 // If Put fails or the process is killed, call it again with the same content: it uploads only what the store lacks.
 // After a success, another Put of the same content makes a new file with a new key.
 func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) (Ref, error) {
+	if inMemory {
+		return c.putFromMemory(ctx, content, progress)
+	}
 	scratchName := rand.Text() + scratchSuffix
 	unlockScratch, err := c.lock(ctx, scratchName) // or another client's New would delete it
 	if err != nil {
@@ -31,12 +34,9 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 	}
 	defer os.Remove(scratch.Name())
 	hash := sha256.New()
-	size, err := writeStaged(scratch, io.TeeReader(io.LimitReader(watchedReader{content, ctx.Err}, c.maxSize+1), hash))
+	size, err := c.stage(ctx, scratch, io.TeeReader(content, hash))
 	if err := errors.Join(err, scratch.Close()); err != nil {
 		return Ref{}, err
-	}
-	if size > c.maxSize {
-		return Ref{}, fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, c.maxSize)
 	}
 
 	// An upload is named by its content, so a retry finds it and a changed file never resumes it.
@@ -59,19 +59,27 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 	if err != nil {
 		return Ref{}, err
 	}
-	ref, err := c.upload(ctx, path, size, resuming, progress)
+	var ref Ref
+	err = withStaged(path, func(staged *staged) (err error) {
+		ref, err = c.upload(ctx, staged, size, resuming, progress)
+		return err
+	})
 	if err == nil || errors.Is(err, ErrTooLarge) {
 		_ = os.Remove(path) // if it stays, New deletes it later
 	}
 	return ref, err
 }
 
-func (c *Client) upload(ctx context.Context, path string, size int64, resuming bool, progress Progress) (Ref, error) {
-	staged, err := openStaged(path)
-	if err != nil {
-		return Ref{}, err
+// stage is writeStaged within the size limit.
+func (c *Client) stage(ctx context.Context, file io.WriterAt, content io.Reader) (size int64, err error) {
+	size, err = writeStaged(file, io.LimitReader(watchedReader{content, ctx.Err}, c.maxSize+1))
+	if err == nil && size > c.maxSize {
+		err = fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, c.maxSize)
 	}
-	defer staged.file.Close()
+	return size, err
+}
+
+func (c *Client) upload(ctx context.Context, staged *staged, size int64, resuming bool, progress Progress) (Ref, error) {
 	x, err := buildIndex(watchedReader{staged.encrypted, ctx.Err}, staged.encrypted.Size())
 	if err != nil {
 		return Ref{}, err

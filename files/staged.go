@@ -14,7 +14,6 @@ import (
 // staged is an encrypted file that waits on the local disk for its upload. Encryption is randomized, so an upload
 // can resume only from the same encrypted bytes. On disk it is the uploader's secret, the key, and then the age file.
 type staged struct {
-	file      *os.File
 	secret    []byte
 	key       [keySize]byte
 	encrypted *io.SectionReader
@@ -35,7 +34,7 @@ func (r *keyRecipient) Wrap(fileKey []byte) ([]*age.Stanza, error) {
 
 // writeStaged encrypts content into file, and returns the content's size. It does not sync, since stagedHolds checks
 // whatever a crash has left.
-func writeStaged(file *os.File, content io.Reader) (int64, error) {
+func writeStaged(file io.WriterAt, content io.Reader) (int64, error) {
 	var recipient keyRecipient
 	writer, err := age.Encrypt(io.NewOffsetWriter(file, stagedHeader), &recipient)
 	if err != nil {
@@ -54,35 +53,42 @@ func writeStaged(file *os.File, content io.Reader) (int64, error) {
 	return size, err
 }
 
-func openStaged(path string) (*staged, error) {
+// readStaged reads what writeStaged has written, which is length bytes.
+func readStaged(file io.ReaderAt, length int64) (*staged, error) {
+	header := make([]byte, stagedHeader)
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return nil, err
+	}
+	return &staged{header[:secretSize], [keySize]byte(header[secretSize:]), io.NewSectionReader(file, stagedHeader, length-stagedHeader)}, nil
+}
+
+// withStaged calls use while the staged file at path is open.
+func withStaged(path string, use func(*staged) error) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	header := make([]byte, stagedHeader)
+	defer file.Close()
 	info, err := file.Stat()
-	if err == nil {
-		_, err = io.ReadFull(file, header)
-	}
 	if err != nil {
-		file.Close()
-		return nil, err
+		return err
 	}
-	return &staged{file, header[:secretSize], [keySize]byte(header[secretSize:]), io.NewSectionReader(file, stagedHeader, info.Size()-stagedHeader)}, nil
+	staged, err := readStaged(file, info.Size())
+	if err != nil {
+		return err
+	}
+	return use(staged)
 }
 
 // stagedHolds reports whether path is a whole staged file of the content with a given SHA-256.
 func stagedHolds(ctx context.Context, path string, contentHash []byte) bool {
-	staged, err := openStaged(path)
-	if err != nil {
-		return false
-	}
-	defer staged.file.Close()
-	content, err := age.Decrypt(watchedReader{staged.encrypted, ctx.Err}, age.NewInjectedFileKeyIdentity(staged.key[:]))
-	if err != nil {
-		return false
-	}
 	hash := sha256.New()
-	_, err = io.Copy(hash, content)
+	err := withStaged(path, func(staged *staged) error {
+		content, err := age.Decrypt(watchedReader{staged.encrypted, ctx.Err}, age.NewInjectedFileKeyIdentity(staged.key[:]))
+		if err == nil {
+			_, err = io.Copy(hash, content)
+		}
+		return err
+	})
 	return err == nil && bytes.Equal(hash.Sum(nil), contentHash)
 }

@@ -34,7 +34,7 @@ type store struct {
 	signer  string
 	allowed []string
 	token   func() string
-	http    *http.Client
+	send    func(*http.Request) (*http.Response, error)
 }
 
 func newStore(config Config) (*store, error) {
@@ -44,10 +44,7 @@ func newStore(config Config) (*store, error) {
 	if len(config.Allow) == 0 {
 		return nil, errors.New("no origin of an object store is allowed")
 	}
-	s := &store{signer: config.Signer, token: config.Token, http: &http.Client{
-		Transport:     config.Transport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	s := &store{signer: config.Signer, token: config.Token, send: sender(config.Transport)}
 	for _, address := range config.Allow {
 		origin, err := originOf(address)
 		if err != nil {
@@ -144,7 +141,7 @@ func (s *store) exchange(ctx context.Context, method, address string, header htt
 	if len(body) > 0 {
 		request.Body, request.ContentLength = io.NopCloser(watchedReader{bytes.NewReader(body), moving}), int64(len(body))
 	}
-	response, err := s.http.Do(request)
+	response, err := s.send(request)
 	if err != nil {
 		// The outer error quotes the URL, whose signature should stay out of logs.
 		return 0, nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(errors.Unwrap(err), err))

@@ -34,6 +34,8 @@ type Limits struct {
 	// a TCP balancer a client from the internet looks like one from the server's own network. It is called for each such packet,
 	// on many goroutines.
 	AllowPrivate func(netip.AddrPort) bool
+	// Origins lists the web apps that may open tunnels, such as "https://chat.example.org", besides one on the server's own host.
+	Origins []string
 }
 
 // Stats describes a server. All but Members count from its start.
@@ -62,7 +64,7 @@ type Server struct {
 
 // NewServer returns a server with no tunnels.
 func NewServer(l Limits) *Server {
-	l = Limits{cmp.Or(l.Members, 4096), cmp.Or(l.PerAddress, 256), cmp.Or(l.Mbit, 400), cmp.Or(l.MemberMbit, 16), l.AllowPrivate}
+	l = Limits{cmp.Or(l.Members, 4096), cmp.Or(l.PerAddress, 256), cmp.Or(l.Mbit, 400), cmp.Or(l.MemberMbit, 16), l.AllowPrivate, l.Origins}
 	return &Server{limits: l, rate: newLimiter(l.Mbit), byNetwork: map[netip.Prefix]uint{}}
 }
 
@@ -88,7 +90,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer leave()
-	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{websock.Protocol}})
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{websock.Protocol}, OriginPatterns: s.limits.Origins})
 	if err != nil {
 		return // Accept has answered
 	}

@@ -31,14 +31,26 @@ func (f attachmentFlags) openFiles(nodeDir string) (*files.Client, error) {
 		return nil, nil
 	}
 	config := files.Config{Dir: filepath.Join(nodeDir, "transfers"), Signer: f.FilesSigner, Allow: f.FilesAllow, MaxSize: f.FilesMaxSize}
-	if f.FilesTokenFile != "" {
-		token, err := readSignerToken(f.FilesTokenFile)
-		if err != nil {
-			return nil, fmt.Errorf("--files-token-file: %w", err)
-		}
+	token, err := f.filesToken()
+	if err != nil {
+		return nil, err
+	}
+	if token != "" {
 		config.Token = func() string { return token }
 	}
 	return files.New(config)
+}
+
+// filesToken returns "" if the flags name no token.
+func (f attachmentFlags) filesToken() (string, error) {
+	if f.FilesTokenFile == "" {
+		return "", nil
+	}
+	token, err := readSignerToken(f.FilesTokenFile)
+	if err != nil {
+		return "", fmt.Errorf("--files-token-file: %w", err)
+	}
+	return token, nil
 }
 
 func readSignerToken(path string) (string, error) {
@@ -59,6 +71,8 @@ type signerCommand struct {
 	TokenFile string `required:"" type:"existingfile" placeholder:"FILE" help:"The bearer token that clients must show."`
 	Listen    string `default:"127.0.0.1:7480" placeholder:"HOST:PORT" help:"The HTTP address (default: ${default}). Put a TLS proxy in front of it."`
 	MaxSize   int64  `placeholder:"BYTES" help:"The largest file to accept (default: 1 GiB)."`
+
+	Origin []string `placeholder:"ORIGIN" help:"Let a web app on this origin ask for URLs, such as https://chat.example.org. It may be repeated."`
 }
 
 func (*signerCommand) Help() string {
@@ -75,7 +89,7 @@ func (c *signerCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--token-file: %w", err)
 	}
 	handler, err := presign.New(presign.Config{
-		Bucket: c.Bucket, Region: c.Region, MaxSize: c.MaxSize,
+		Bucket: c.Bucket, Region: c.Region, MaxSize: c.MaxSize, Origins: c.Origin,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		Authorize: func(r *http.Request, _ presign.Access) error {
 			if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {

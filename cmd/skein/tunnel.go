@@ -43,6 +43,8 @@ type tunnelFlags struct {
 	TunnelMemberMbit uint   `placeholder:"N" help:"The Mbit/s of each (default: 16)."`
 
 	TunnelAllow []netip.Prefix `placeholder:"CIDR" help:"Let tunnels reach these private networks, such as 10.1.0.0/16. By default they reach no private address but those of a keeper's fleet."`
+
+	TunnelOrigin []string `placeholder:"ORIGIN" help:"Let a web app on this origin open tunnels, such as https://chat.example.org. One on the tunnel's own host always may."`
 }
 
 // serveTunnel serves tunnels, if the flags ask for it, and otherwise returns a nil server. For an introducer, keeper is nil and keeperDir is empty.
@@ -60,7 +62,7 @@ func (f tunnelFlags) serveTunnel(keeper *skein.Keeper, keeperDir string) (server
 	allow := func(to netip.AddrPort) bool {
 		return keeper != nil && keeper.Lists(to) || slices.ContainsFunc(f.TunnelAllow, func(p netip.Prefix) bool { return p.Contains(to.Addr()) })
 	}
-	server = tunnel.NewServer(tunnel.Limits{Members: f.TunnelMembers, PerAddress: f.TunnelPerAddress, Mbit: f.TunnelMbit, MemberMbit: f.TunnelMemberMbit, AllowPrivate: allow})
+	server = tunnel.NewServer(tunnel.Limits{Members: f.TunnelMembers, PerAddress: f.TunnelPerAddress, Mbit: f.TunnelMbit, MemberMbit: f.TunnelMemberMbit, AllowPrivate: allow, Origins: f.TunnelOrigin})
 	mux := http.NewServeMux()
 	mux.Handle("GET "+tunnel.Path, server)
 	slog.Info("serving tunnels", "listen", listener.Addr(), "tls", !f.TunnelPlain)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -31,6 +32,8 @@ type Config struct {
 	Authorize func(*http.Request, Access) error
 	// MaxSize is the largest file to accept, in bytes. The default is 1 GiB, and the most is 16 GiB.
 	MaxSize int64
+	// Origins lists the web apps on other origins that may call the signer, such as "https://chat.example.org".
+	Origins []string
 }
 
 // Access is what a client asks to do with one object.
@@ -74,6 +77,15 @@ func New(config Config) (http.Handler, error) {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if origin := r.Header.Get("Origin"); slices.Contains(h.Origins, origin) {
+		w.Header().Set("Access-Control-Allow-Origin", origin)
+		if r.Method == http.MethodOptions {
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+			w.Header().Set("Access-Control-Max-Age", "7200") // or each part of a file would cost another round trip
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+	}
 	if r.Method != http.MethodPost {
 		w.Header().Set("Allow", http.MethodPost)
 		http.Error(w, "a signer takes only POST", http.StatusMethodNotAllowed)
