@@ -21,6 +21,7 @@ type fleetLocalCommand struct {
 	Listen  netip.AddrPort `default:"127.0.0.1:7400" placeholder:"IP:PORT" help:"The introducer's address (default: ${default}). A new fleet's keepers take the ports after it."`
 
 	PushGateway string `placeholder:"URL" help:"Push new messages to the endpoints under this URL."`
+	webFlags
 }
 
 func (*fleetLocalCommand) Help() string {
@@ -62,7 +63,12 @@ func (c *fleetLocalCommand) Run(ctx context.Context) (err error) {
 	if err := writeSetting(c.Dir, "pass", pass.String()+"\n"); err != nil {
 		return err
 	}
-	announce(pass.String(), flushLog)
+	link, stopWeb, err := c.serveWeb(conn.LocalAddr(), pass.String())
+	if err != nil {
+		return err
+	}
+	defer stopWeb()
+	announce(pass.String()+link, flushLog)
 	return skein.ServeIntroducer(ctx, conn)
 }
 

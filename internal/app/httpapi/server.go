@@ -12,7 +12,6 @@ import (
 
 	"kestrel.example/skein"
 	attachments "kestrel.example/skein/files"
-	"kestrel.example/skein/internal/app/metrics"
 	"kestrel.example/skein/internal/app/view"
 )
 
@@ -31,7 +30,6 @@ type server struct {
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (s *server) routes() map[string]handler {
-	scrape := metrics.Node(s.node)
 	return map[string]handler{
 		"GET /v1/node":                  s.describeNode,
 		"PUT /v1/node/metered":          s.setMetered,
@@ -87,10 +85,7 @@ func (s *server) routes() map[string]handler {
 		"POST /v1/files":      s.putFile,
 		"GET /v1/files/{ref}": s.getFile,
 
-		"GET /metrics": func(w http.ResponseWriter, r *http.Request) error {
-			scrape.ServeHTTP(w, r)
-			return nil
-		},
+		"GET /metrics": s.metrics(),
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 //go:embed files
 var files embed.FS
 
-// policy lets the page run its own files and nothing else, whatever a message holds.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
+// Policy lets the page run its own files and nothing else, whatever a message holds.
+const Policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
 	"img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Gate stands in front of the API on one listener. It serves the page, and lets this run's pass stand for the token.
@@ -50,7 +50,7 @@ func (g *Gate) Pass() string { return g.key.pass(g.run) }
 func Link(url, pass string) string { return url + "/#token=" + pass }
 
 func serveFile(w http.ResponseWriter, r *http.Request, name string) {
-	w.Header().Set("Content-Security-Policy", policy)
+	w.Header().Set("Content-Security-Policy", Policy)
 	http.ServeFileFS(w, r, files, "files/"+name)
 }
 

@@ -35,7 +35,7 @@ func get(handler http.Handler, path, credential string) *httptest.ResponseRecord
 func TestPageNeedsNoTokenAndRunsOnlyItsOwnScripts(t *testing.T) {
 	gate := serve(t).Config.Handler
 	for _, path := range []string{"/", "/page/app.js"} {
-		if w := get(gate, path, ""); w.Code != http.StatusOK || w.Header().Get("Content-Security-Policy") != policy {
+		if w := get(gate, path, ""); w.Code != http.StatusOK || w.Header().Get("Content-Security-Policy") != Policy {
 			t.Errorf("%s: %d, %v", path, w.Code, w.Header())
 		}
 	}

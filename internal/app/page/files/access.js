@@ -48,3 +48,6 @@ export async function pass(signal = new AbortController().signal) {
   if (hello?.proof !== (await sign(key, `proof ${hello?.run} ${nonce}`))) throw refusal("not_the_node");
   return sign(key, `pass ${hello.run}`);
 }
+
+/** Makes a request of the node with a pass. A page that runs its own node replaces this file with web/src/page.ts. */
+export const reach = (path, shown, init) => fetch(path, { ...init, headers: { ...init.headers, Authorization: `Bearer ${shown}` } });

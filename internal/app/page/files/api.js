@@ -1,6 +1,6 @@
 // The node's HTTP API, and the payload that this page shares with "skein chat".
 
-import { pass } from "./access.js";
+import { pass, reach } from "./access.js";
 import { clip, legible } from "./dom.js";
 
 // A browser has about six connections to a host, for all its tabs, so no request may hold one for long.
@@ -11,7 +11,7 @@ const NAME_WIDTH = 32;
 export async function request(method, path, { headers, signal, body, shown, sending }) {
   shown ??= await pass(signal);
   sending?.();
-  const response = await fetch(`/v1${path}`, { method, body, signal, headers: { ...headers, Authorization: `Bearer ${shown}` } });
+  const response = await reach(`/v1${path}`, shown, { method, body, signal, headers });
   if (response.ok) return response;
   const problem = await response.json();
   throw Object.assign(new Error(problem.error), { code: problem.code });

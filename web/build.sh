@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Builds the npm package into dist, and the chat page as static files into site. Run it with "npm run build".
+set -euo pipefail
+cd "$(dirname "$0")"
+rm -rf dist site
+
+openapi-typescript ../internal/app/httpapi/openapi.json --output src/openapi.ts
+tsc
+GOOS=js GOARCH=wasm go build -trimpath -ldflags='-s -w' -o dist/skein.wasm ../cmd/skein-web
+install -m 644 "$(go env GOROOT)/lib/wasm/wasm_exec.js" ../LICENSE dist
+
+mkdir -p site/page/skein
+cp ../internal/app/page/files/* site/page
+mv site/page/index.html site
+cp dist/*.js dist/skein.wasm site/page/skein
+echo 'export * from "./skein/page.js";' >site/page/access.js

@@ -1,0 +1,135 @@
+// A tab's connection to whichever worker runs the node.
+
+import { SkeinError } from "./errors.js";
+import { lead } from "./leader.js";
+import { type ApiRequest, type Bytes, type Chunk, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToWorker } from "./protocol.js";
+
+/** A request that has no whole reply yet. */
+interface Call {
+  request: ApiRequest;
+  /** The worker that it was sent to. */
+  run?: string;
+  take(chunk: Chunk): void;
+  fail(reason: unknown): void;
+}
+
+export class Connection {
+  readonly #names: ReturnType<typeof namesOf>;
+  readonly #channel: BroadcastChannel;
+  readonly #lobby: BroadcastChannel;
+  readonly #resign: () => Promise<void>;
+  readonly #calls = new Map<number, Call>();
+  readonly #ended = new AbortController();
+  #lastId = 0;
+  /** The worker that is running, if any. */
+  #run: string | undefined;
+  /** The ID of the folder that the first worker had. */
+  #storage: string | undefined;
+
+  static async open(start: Start): Promise<Connection> {
+    const id = crypto.randomUUID();
+    return new Connection(start, id, await hold(namesOf(start.folder).client(id)));
+  }
+
+  private constructor(start: Start, id: string, release: () => void) {
+    this.#names = namesOf(start.folder);
+    this.#channel = new BroadcastChannel(this.#names.client(id));
+    this.#channel.onmessage = ({ data }: MessageEvent<ToClient>) => this.#receive(data);
+    this.#lobby = new BroadcastChannel(this.#names.lobby);
+    const greet = () => this.#lobby.postMessage({ type: "hello", client: id, key: start.key } satisfies InLobby);
+    this.#lobby.onmessage = ({ data }: MessageEvent<InLobby>) => data.type === "started" && greet();
+    greet();
+    this.#resign = lead(start, (error) => (this.#storage ? this.#failCalls(error, (call) => !call.run) : void this.close(error)));
+    this.ended.addEventListener("abort", release);
+  }
+
+  /** It is aborted once no call can succeed any more. */
+  get ended(): AbortSignal {
+    return this.#ended.signal;
+  }
+
+  close(reason = new SkeinError("closed", "the node is closed")): Promise<void> {
+    this.#failCalls(reason, () => true);
+    this.#ended.abort(reason);
+    this.#channel.close();
+    this.#lobby.close();
+    return this.#resign();
+  }
+
+  #receive(message: ToClient): void {
+    switch (message.type) {
+      case "welcome":
+        return this.#welcome(message.run, message.storage);
+      case "refused":
+        return void this.close(new SkeinError(message.code, message.message));
+      case "chunk":
+        return this.#calls.get(message.id)?.take(message.chunk);
+      case "failed":
+        return this.#calls.get(message.id)?.fail(new SkeinError(message.code, message.message));
+    }
+  }
+
+  #welcome(run: string, storage: string): void {
+    this.#storage ??= storage;
+    if (storage !== this.#storage) {
+      void this.close(new SkeinError("storage_lost", "the browser has deleted this site's storage: open a new node, and join its channels again"));
+      return;
+    }
+    if (run === this.#run) return;
+    this.#run = run;
+    void outlive(this.#names.run(run)).then(() => {
+      if (this.#run === run) this.#run = undefined;
+      this.#failCalls(new SkeinError("interrupted", "the tab that ran the node has gone, and the call may have had its effect"), (call) => call.run === run);
+    });
+    for (const [id, call] of this.#calls) this.#submit(id, call);
+  }
+
+  #submit(id: number, call: Call): void {
+    if (call.run || !this.#run) return;
+    call.run = this.#run;
+    this.#channel.postMessage({ type: "request", run: call.run, id, request: call.request } satisfies ToWorker);
+  }
+
+  #failCalls(error: SkeinError, which: (call: Call) => boolean): void {
+    for (const call of [...this.#calls.values()].filter(which)) call.fail(error);
+  }
+
+  /** Makes a request. It waits while no worker runs, and fails with "interrupted" if the one that has the request goes. */
+  request(request: ApiRequest, signal?: AbortSignal): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      this.ended.throwIfAborted();
+      signal?.throwIfAborted();
+      const id = ++this.#lastId;
+      const tell = (type: "more" | "cancel") => call.run && this.#channel.postMessage({ type, run: call.run, id } satisfies ToWorker);
+      const abort = () => call.fail(signal?.reason);
+      const finish = () => {
+        signal?.removeEventListener("abort", abort);
+        return this.#calls.delete(id);
+      };
+      let body!: ReadableStreamDefaultController<Bytes>;
+      let [begun, waiting] = [false, false];
+      const pull = () => {
+        if (waiting) tell("more");
+        waiting = false;
+      };
+      const stream = new ReadableStream<Bytes>({ start: (controller) => { body = controller; }, pull, cancel: () => void (finish() && tell("cancel")) });
+      const call: Call = {
+        request,
+        take({ status, headers, data, last }) {
+          if (!begun) resolve(new Response(status === 204 || status === 304 ? null : stream, { status, headers }));
+          [begun, waiting] = [true, !last];
+          body.enqueue(data); // the stream calls pull once it has room
+          if (last && finish()) body.close();
+        },
+        fail(reason) {
+          if (finish()) tell("cancel");
+          reject(reason);
+          body.error(reason);
+        },
+      };
+      signal?.addEventListener("abort", abort);
+      this.#calls.set(id, call);
+      this.#submit(id, call);
+    });
+  }
+}

@@ -1,0 +1,77 @@
+// What tabs and the worker say to each other.
+//
+// One tab holds the leader's lock and runs the worker. Each open node is a client, with a BroadcastChannel of its own to that
+// worker. Clients and workers each hold a lock for as long as they live, so the other side learns of a kill by waiting for it.
+
+import type { ErrorCode } from "./errors.js";
+
+/** The names of one folder's locks and channels. */
+export function namesOf(folder: string) {
+  const prefix = `skein:${encodeURIComponent(folder)}`;
+  return {
+    directory: prefix.replace(":", "-"),
+    leader: `${prefix}:leader`,
+    lobby: `${prefix}:lobby`,
+    client: (id: string) => `${prefix}:client:${id}`,
+    run: (id: string) => `${prefix}:run:${id}`,
+  };
+}
+
+/** Takes a lock that nobody else holds, and returns the function that releases it. */
+export function hold(name: string): Promise<() => void> {
+  return new Promise((taken, failed) => {
+    navigator.locks.request(name, () => new Promise<void>((release) => taken(release))).catch(failed);
+  });
+}
+
+/** Waits until the holder of a lock has released it, or has died. */
+export async function outlive(name: string): Promise<void> {
+  await navigator.locks.request(name, { mode: "shared" }, () => {});
+}
+
+export type Pairs = [name: string, value: string][];
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+/** What the leader tells its worker. The options are those of cmd/skein-web, in JSON. */
+export interface Start {
+  folder: string;
+  options: string;
+  key: Bytes | undefined;
+}
+
+export interface Failure {
+  type: "failed";
+  code: ErrorCode;
+  message: string;
+}
+
+/** What a worker tells its leader. After either, the leader ends it. */
+export type ToLeader = Failure | { type: "gone" };
+
+/** A worker says "started" once, and each client answers with "hello". A new client says that at once. */
+export type InLobby = { type: "started" } | { type: "hello"; client: string; key: Bytes | undefined };
+
+/** A request of the HTTP API. */
+export interface ApiRequest {
+  method: string;
+  path: string;
+  headers: Pairs;
+  body: Bytes | Blob;
+  filesToken?: string | undefined;
+}
+
+/** A piece of a reply. Only the first has headers. The worker sends the next after a "more". */
+export interface Chunk {
+  status: number;
+  headers: Pairs;
+  data: Bytes;
+  last: boolean;
+}
+
+export type ToWorker = { run: string; id: number } & ({ type: "request"; request: ApiRequest } | { type: "more" } | { type: "cancel" });
+
+export type ToClient =
+  | { type: "welcome"; run: string; storage: string }
+  | { type: "refused"; code: ErrorCode; message: string }
+  | { type: "chunk"; id: number; chunk: Chunk }
+  | (Failure & { id: number });
