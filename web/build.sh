@@ -6,7 +6,13 @@ rm -rf dist site
 
 openapi-typescript ../internal/app/httpapi/openapi.json --output src/openapi.ts
 tsc
-GOOS=js GOARCH=wasm go build -trimpath -ldflags='-s -w' -o dist/skein.wasm ../cmd/skein-web
+# Inlining makes the download a sixth larger, so only the packages with the hot loops get it. journal/browser.md has the figures.
+flags=(-gcflags=all=-l)
+for hot in runtime internal/runtime/... math/bits encoding/binary internal/byteorder crypto/internal/fips140deps/... crypto/internal/fips140/{aes,sha256,sha512,edwards25519}/... \
+	golang.org/x/crypto/... github.com/oasisprotocol/...; do
+	flags+=("-gcflags=$hot=")
+done
+GOOS=js GOARCH=wasm go build "${flags[@]}" -trimpath -ldflags='-s -w' -o dist/skein.wasm ../cmd/skein-web
 install -m 644 "$(go env GOROOT)/lib/wasm/wasm_exec.js" ../LICENSE dist
 
 mkdir -p site/page/skein

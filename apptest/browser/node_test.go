@@ -152,7 +152,7 @@ func hears(t *testing.T, m *Member, texts ...string) {
 	equal(t, fmt.Sprintf("%q", textsOf(m, len(texts))), fmt.Sprintf("%q", texts))
 }
 
-func equal[T comparable](t *testing.T, got, want T) {
+func equal[T comparable](t testing.TB, got, want T) {
 	t.Helper()
 	if got != want {
 		t.Fatalf("got %v, want %v", got, want)

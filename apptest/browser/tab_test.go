@@ -23,17 +23,20 @@ var pictures = flag.String("pictures", "", "write pictures of the page to this f
 
 // tab is the chat page in a real Chromium.
 type tab struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
 // browser is one Chromium for all tests, since starting it costs more than most of them.
 var browser context.Context
 
-func startBrowser() (stop func()) {
-	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
+func browserOptions() []chromedp.ExecAllocatorOption {
+	return append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+}
+
+func startBrowser() (stop func()) {
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), browserOptions()...)
 	browser, _ = chromedp.NewContext(allocator)
 	Check(chromedp.Do(browser))
 	return stop

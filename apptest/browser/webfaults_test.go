@@ -1,0 +1,169 @@
+package browser
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/chromedp"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// In every other round the tunnel is down, so that the browser's storage has the only copy of what was saved.
+func TestWebKeepsEachMessageOnceThroughKills(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	b, stop := p.join(s), s.chatter()
+	key := eval[string](b.tab, "app.node.key")
+	var in inbox
+	b.run(`app.read(), app.write("tab", 0)`)
+	for round := range 4 {
+		if round%2 == 0 {
+			s.heal()
+			b.until(`app.heard.some(({ text }) => text.startsWith("ann"))`)
+		} else {
+			s.cut()
+		}
+		b.advance(15)
+		in.take(b)
+		saved := eval[int](b.tab, "app.saved")
+		p.kill()
+		p.launch()
+		b = p.open(s.URL)
+		equal(t, eval[string](b.tab, "app.start({})"), key)
+		b.run(`app.read(%q), app.write("tab", %d)`, in.position, saved)
+	}
+	s.heal()
+	b.advance(15)
+	in.checkAll(s, b, map[string]int{"tab": b.stopWriting(), "ann": stop()})
+}
+
+// The last tab's reader and writer must not notice that the tab with the worker closes, crashes or freezes.
+func TestWebTabsShareOneNodeAndTakeItOver(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	tabs := []appTab{p.join(s), p.join(s), p.join(s), p.join(s)} // they lead in this order
+	closing, crashing, freezing, last := tabs[0], tabs[1], tabs[2], tabs[3]
+	equal(t, eval[string](last.tab, "app.node.key"), eval[string](closing.tab, "app.node.key"))
+	equal(t, eval[int](last.tab, `navigator.locks.query().then(({ held }) => held.filter(({ name }) => name.includes(":run:")).length)`), 1)
+	stop := s.chatter()
+	last.run(`app.read(), app.write("last", 0)`)
+	freezing.run(`app.read(), app.write("frozen", 0)`)
+
+	lifecycle := func(state page.SetWebLifecycleStateState) {
+		Must(chromedp.Call(freezing.ctx, page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: state}))
+	}
+	crash := func() {
+		ctx, cancel := context.WithCancel(crashing.ctx)
+		t.Cleanup(cancel)
+		go func() { _, _ = chromedp.Call(ctx, page.Crash, cdp.Empty{}) }() // it gets no reply
+	}
+	const run = `(await navigator.locks.query()).held.find(({ name, mode }) => name.includes(":run:") && mode == "exclusive")?.name`
+	for _, fault := range []func(){closing.close, crash, func() { lifecycle(page.SetWebLifecycleStateStateFrozen) }} {
+		last.advance(15)
+		before := eval[string](last.tab, "(async () => %s)()", run)
+		fault()
+		last.until("![undefined, %q].includes(%s)", before, run)
+	}
+	last.advance(15)
+	lifecycle(page.SetWebLifecycleStateStateActive)
+	freezing.advance(5)
+	sent := map[string]int{"last": last.stopWriting(), "frozen": freezing.stopWriting(), "ann": stop()}
+	new(inbox).checkAll(s, last, sent)
+	freezing.until(`app.heard.at(-1)?.text == "end 1"`)
+	equal(t, eval[int](freezing.tab, "app.heard.length"), int(s.ann.End().Index))
+}
+
+func TestWebGoesOnAfterALostConnection(t *testing.T) {
+	beginWeb(t)
+	s := startSite(t)
+	b, stop := newProfile(t).join(s), s.chatter()
+	b.run(`app.read(), app.write("tab", 0)`)
+	flows := func() { // both ways
+		text := fmt.Sprint("tab ", b.advance(5)-1)
+		Eventually(t, text, func() bool {
+			for _, heard := range Texts(Must(s.ann.Latest(100_000))) {
+				if heard == text {
+					return true
+				}
+			}
+			return false
+		})
+		b.until("app.heard.length >= %d", s.ann.End().Index)
+	}
+	flows()
+	s.cut()
+	b.until(`(await app.node.status()).way.state == "blocked"`)
+	b.advance(20)
+	s.heal()
+	flows()
+	s.eachTunnel(func(c *lossyConn) { c.silenced.Store(true) })
+	flows()
+	new(inbox).checkAll(s, b, map[string]int{"tab": b.stopWriting(), "ann": stop()})
+}
+
+func TestWebFailsASendClearlyOnAFullQuota(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	b := p.open(s.URL)
+	limit := func(bytes *float64) {
+		Must(chromedp.Call(b.ctx, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: s.URL, QuotaSize: bytes}))
+	}
+	limit(new(24e6))
+	b.run(`app.start({}, %q)`, s.ann.Invite())
+	b.run(`window.sendBig = (i) => app.channel.send(("big " + i).padEnd(60_000), { key: "big " + i })`)
+	saved := 0
+	for ; ; saved++ {
+		result := eval[string](b.tab, `outcome(sendBig(%d))`, saved)
+		if result != "ok" && result[:4] != "busy" {
+			t.Log(saved, result)
+			equal(t, result[:5], "full:")
+			break
+		}
+		if result != "ok" {
+			saved--
+		}
+		if saved > 400 {
+			t.Fatal("the quota never filled")
+		}
+	}
+	s.ann.Say("ann 0")
+
+	// The node opens again on the full quota, and still has all that it saved.
+	b.do(chromedp.Reload())
+	b.run(`app.start({})`)
+	b.run(`window.sendBig = (i) => app.channel.send(("big " + i).padEnd(60_000), { key: "big " + i })`)
+	limit(nil)
+	Eventually(t, "room", func() bool { return eval[string](b.tab, `outcome(sendBig(%d))`, saved) == "ok" })
+	b.run(`app.read()`)
+	new(inbox).checkAll(s, b, map[string]int{"big": saved + 1, "ann": 1})
+}
+
+func TestWebTreatsEvictionAsALostFolder(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	s.ann.Keep("ann 0")
+	leader, b := p.join(s), p.join(s)
+	b.run(`app.read(), app.channel.send("tab 0").then(({ id }) => app.channel.waitKept(id))`)
+	b.until("app.heard.length == 2")
+	var in inbox
+	in.take(b)
+	key := eval[string](b.tab, "app.node.key")
+
+	Must(chromedp.Call(b.ctx, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: s.URL, StorageTypes: "all"}))
+	b.fails(`app.channel.send("never saved")`, "storage_lost")
+	leader.fails(`app.channel.send("never saved")`, "storage_lost")
+	equal(t, eval[string](b.tab, "app.failures.pop().split(':')[0] + ' ' + app.node.closed.reason.code"), "storage_lost storage_lost")
+
+	if eval[string](b.tab, "app.start({})") == key || eval[bool](b.tab, "!!app.channel") {
+		t.Fatal("the new node has the old one's key or channel")
+	}
+	b.run(`app.node.join(%q).then((channel) => (app.channel = channel).sync())`, s.ann.Invite())
+	b.fails(fmt.Sprintf(`app.channel.messages({ after: %q }).next()`, in.position), "stale_position")
+	b.run(`app.read()`)
+	new(inbox).checkAll(s, b, map[string]int{"tab": 1, "ann": 1})
+}
