@@ -204,7 +204,7 @@ func (p *profile) open(url string) appTab {
 	deadline, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	p.t.Cleanup(cancel)
 	b := appTab{tab{p.t, deadline}, closeTab}
-	b.do(chromedp.Navigate(url))
+	b.do(chromedp.EmulateViewport(1100, 620), chromedp.Navigate(url))
 	return b
 }
 

@@ -120,8 +120,7 @@ func TestWebFailsASendClearlyOnAFullQuota(t *testing.T) {
 	for ; ; saved++ {
 		result := eval[string](b.tab, `outcome(sendBig(%d))`, saved)
 		if result != "ok" && result[:4] != "busy" {
-			t.Log(saved, result)
-			equal(t, result[:5], "full:")
+			equal(t, result, "full: no room for the message: the disk is full: this site has used all the storage that the browser allows it")
 			break
 		}
 		if result != "ok" {
@@ -158,7 +157,9 @@ func TestWebTreatsEvictionAsALostFolder(t *testing.T) {
 	b.fails(`app.channel.send("never saved")`, "storage_lost")
 	leader.fails(`app.channel.send("never saved")`, "storage_lost")
 	equal(t, eval[string](b.tab, "app.failures.pop().split(':')[0] + ' ' + app.node.closed.reason.code"), "storage_lost storage_lost")
+	b.fails("app.start({})", "storage_lost")
 
+	b.do(chromedp.Reload())
 	if eval[string](b.tab, "app.start({})") == key || eval[bool](b.tab, "!!app.channel") {
 		t.Fatal("the new node has the old one's key or channel")
 	}

@@ -1,6 +1,6 @@
 // A tab's connection to whichever worker runs the node.
 
-import { SkeinError } from "./errors.js";
+import { SkeinError, STORAGE_LOST } from "./errors.js";
 import { lead } from "./leader.js";
 import { type ApiRequest, type Bytes, type Chunk, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToWorker } from "./protocol.js";
 
@@ -26,20 +26,23 @@ export class Connection {
   /** The ID of the folder that the first worker had. */
   #storage: string | undefined;
 
-  static async open(start: Start): Promise<Connection> {
-    const id = crypto.randomUUID();
-    return new Connection(start, id, await hold(namesOf(start.folder).client(id)));
+  static async open(start: Omit<Start, "client">): Promise<Connection> {
+    const client = crypto.randomUUID();
+    return new Connection({ ...start, client }, await hold(namesOf(start.folder).client(client)));
   }
 
-  private constructor(start: Start, id: string, release: () => void) {
+  private constructor(start: Start, release: () => void) {
     this.#names = namesOf(start.folder);
-    this.#channel = new BroadcastChannel(this.#names.client(id));
+    this.#channel = new BroadcastChannel(this.#names.client(start.client));
     this.#channel.onmessage = ({ data }: MessageEvent<ToClient>) => this.#receive(data);
     this.#lobby = new BroadcastChannel(this.#names.lobby);
-    const greet = () => this.#lobby.postMessage({ type: "hello", client: id, key: start.key } satisfies InLobby);
+    const greet = () => this.#lobby.postMessage({ type: "hello", client: start.client, key: start.key } satisfies InLobby);
     this.#lobby.onmessage = ({ data }: MessageEvent<InLobby>) => data.type === "started" && greet();
     greet();
-    this.#resign = lead(start, (error) => (this.#storage ? this.#failCalls(error, (call) => !call.run) : void this.close(error)));
+    this.#resign = lead(start, (error) => {
+      if (!this.#storage || error.code === "storage_lost") void this.close(error);
+      else this.#failCalls(error, (call) => !call.run); // a later call may find a worker that has started
+    });
     this.ended.addEventListener("abort", release);
   }
 
@@ -71,10 +74,7 @@ export class Connection {
 
   #welcome(run: string, storage: string): void {
     this.#storage ??= storage;
-    if (storage !== this.#storage) {
-      void this.close(new SkeinError("storage_lost", "the browser has deleted this site's storage: open a new node, and join its channels again"));
-      return;
-    }
+    if (storage !== this.#storage) return void this.close(new SkeinError("storage_lost", STORAGE_LOST));
     if (run === this.#run) return;
     this.#run = run;
     void outlive(this.#names.run(run)).then(() => {

@@ -23,6 +23,8 @@ export class SkeinError extends Error {
   }
 }
 
+export const STORAGE_LOST = "the browser has deleted this site's storage: reload the page, and join the channels again";
+
 /** Reads the body of an error reply. */
 export function errorOf(body: unknown): SkeinError {
   const { code, error, start } = body as Problem;

@@ -44,6 +44,7 @@ const DEFAULT_MAX_FILE = 50e6;
 /** How long a worker that was ended may still hold its files, and how often `destroy` tries meanwhile. */
 const RELEASE_MS = 10_000;
 const RELEASE_POLL_MS = 50;
+const UNLOCK_MS = 2000;
 
 function checkSupport(): void {
   if (typeof document === "undefined" || !navigator.locks || !navigator.storage?.getDirectory) {
@@ -70,16 +71,22 @@ export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers = [], 
 export async function destroy(folder = DEFAULT_FOLDER): Promise<void> {
   checkSupport();
   const names = namesOf(folder);
-  await navigator.locks.request(names.leader, { ifAvailable: true }, async (lock) => {
-    const root = await navigator.storage.getDirectory();
-    for (const deadline = Date.now() + RELEASE_MS; lock && Date.now() < deadline; ) {
-      const error = await root.removeEntry(names.directory, { recursive: true }).catch((reason: DOMException) => reason);
-      if (!error || error.name === "NotFoundError") return;
-      if (error.name !== "NoModificationAllowedError") throw new SkeinError("internal", error.message);
-      await new Promise((resolve) => setTimeout(resolve, RELEASE_POLL_MS));
-    }
-    throw new SkeinError("locked", "a tab has the folder open");
+  // The lock of a node that has just been closed is not free at once.
+  await navigator.locks.request(names.leader, { signal: AbortSignal.timeout(UNLOCK_MS) }, () => removeDirectory(names.directory)).catch((error: DOMException) => {
+    if (error.name === "TimeoutError" || error.name === "NoModificationAllowedError") throw new SkeinError("locked", "a tab has the folder open");
+    if (error.name !== "NotFoundError") throw new SkeinError("internal", error.message);
   });
+}
+
+async function removeDirectory(name: string): Promise<void> {
+  const root = await navigator.storage.getDirectory();
+  for (const deadline = Date.now() + RELEASE_MS; ; await new Promise((resolve) => setTimeout(resolve, RELEASE_POLL_MS))) {
+    try {
+      return await root.removeEntry(name, { recursive: true });
+    } catch (error) {
+      if ((error as DOMException).name !== "NoModificationAllowedError" || Date.now() > deadline) throw error;
+    }
+  }
 }
 
 /** One member: a key and a folder, in any number of channels. */

@@ -14,39 +14,31 @@ interface Config {
 /** How long the page waits for the keepers to take a new channel. */
 const ATTACH_SECONDS = 8;
 
-/** A node, and the pass that stands for it. */
-interface Session {
-  node: SkeinNode;
-  config: Config;
-  pass: string;
-}
+let session: Promise<{ node: SkeinNode; config: Config }> | undefined;
 
-let session: Promise<Session> | undefined;
-
-async function begin(): Promise<Session> {
+async function begin() {
   const response = await fetch("/config.json");
   if (!response.ok) throw new SkeinError("start_failed", "this site has no config.json");
   const config = (await response.json()) as Config;
   const node = await open({ ...config, files: config.files && { ...config.files, token: () => config.files?.token ?? "" } });
-  node.closed.addEventListener("abort", () => { session = undefined; }); // after an eviction the page starts anew
-  return { node, config, pass: crypto.randomUUID() };
+  node.closed.addEventListener("abort", () => location.reload()); // the browser has deleted the folder
+  return { node, config };
 }
 
-function current(): Promise<Session> {
+function current() {
   return (session ??= begin().catch((error: unknown) => {
-    session = undefined;
+    session = undefined; // the page asks again
     throw error;
   }));
 }
 
+/** Waits for the node. A page has one node for as long as it lives, so its requests need no pass. */
 export async function pass(): Promise<string> {
-  return (await current()).pass;
+  return (await current()).node.key;
 }
 
-/** Makes a request of the node that a pass stands for. */
-export async function reach(path: string, shown: string, init: RequestInit): Promise<Response> {
-  const { node, config, pass } = await current();
-  if (shown !== pass) throw new SkeinError("storage_lost", "the browser has deleted this site's storage");
+export async function reach(path: string, _pass: string, init: RequestInit): Promise<Response> {
+  const { node, config } = await current();
   const response = await node.fetch(path, init);
   if (!config.fleet || init.method !== "POST" || path !== "/v1/channels" || !response.ok) return response;
   const { id } = (await response.clone().json()) as { id: string };

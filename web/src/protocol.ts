@@ -35,6 +35,8 @@ export type Bytes = Uint8Array<ArrayBuffer>;
 /** What the leader tells its worker. The options are those of cmd/skein-web, in JSON. */
 export interface Start {
   folder: string;
+  /** The leader's own ID as a client. */
+  client: string;
   options: string;
   key: Bytes | undefined;
 }

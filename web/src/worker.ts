@@ -1,7 +1,7 @@
 // The dedicated worker. It runs the node, and passes it the requests of all tabs.
 
 import "./wasm_exec.js";
-import type { ErrorCode } from "./errors.js";
+import { type ErrorCode, STORAGE_LOST } from "./errors.js";
 import type { Host, Program } from "./host.js";
 import { type ApiRequest, type Bytes, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToLeader, type ToWorker } from "./protocol.js";
 
@@ -97,7 +97,10 @@ function admitClients(folder: string, host: Host, program: Program): void {
   lobby.postMessage({ type: "started" } satisfies InLobby);
 }
 
-async function start({ folder, options, key }: Start): Promise<void> {
+async function start({ folder, client, options, key }: Start): Promise<void> {
+  // When Chromium deletes a site's storage, open pages keep the old set of locks. Those guard nothing, and new workers cannot see them.
+  const { held } = await navigator.locks.query();
+  if (!held?.some(({ name }) => name === namesOf(folder).client(client))) return end({ type: "failed", code: "storage_lost", message: STORAGE_LOST });
   const go = new Go();
   const [{ instance }, directory] = await Promise.all([
     WebAssembly.instantiateStreaming(fetch(new URL("./skein.wasm", import.meta.url)), go.importObject),
