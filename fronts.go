@@ -14,10 +14,15 @@ import (
 // maxFronts bounds a keeper's sockets. One engine cannot keep more of them busy.
 const maxFronts = 16
 
+// splitter is a socket that can spread its packets over several ports, as a [udp.Socket] and the lab's sockets can.
+type splitter interface {
+	Split(count int) ([]udp.Port, error)
+}
+
 // openFronts puts a front for each core between a keeper's socket and its engine. A [Conn] of the app's gets one front.
 func (n *Node) openFronts(wall func() time.Time) (err error) {
 	var ports []udp.Port
-	if s, splits := n.socket.conn.(*udp.Socket); splits {
+	if s, splits := n.socket.conn.(splitter); splits {
 		ports, err = s.Split(min(runtime.GOMAXPROCS(0), runtime.NumCPU(), maxFronts))
 	} else {
 		ports = []udp.Port{udp.OneByOne(n.socket.conn)}

@@ -83,3 +83,14 @@ These runs do not say what each change gained by itself. The files of those chan
 - **The push** was for a message that was kept at about the time of the power loss. We did not trace it.
 
 The seventh is not shown to hold, so the whole was not started. Judging the records took 51 s, on the machines that wrote them.
+
+## The question for run 3
+
+Runs 1 and 2 say that the storms are slow, but not what the machines did meanwhile. They also understated the keepers, which had one front each, and they had no mirror.
+The lab now gives a keeper a front for each core, and reports each phase's tail and the use of the cores ([the method](../docs/lab.md#where-the-time-goes)).
+
+**Where does the time go in each phase, and which limit does each meet: the keepers' cores, their engines, their lines, the phones' machines, or none?** The answer says what to speed up.
+The whole can be paid for only once, and is better spent after those changes, so this first table comes from a seventh. One machine cannot give it, since the storms need tens of thousands of sessions on each keeper.
+
+The whole will need 30 keepers of 700 Mbit/s for the scenario's egress. So this seventh has four, which gives each about as many members as in the whole, and gives the busy channel one mirror.
+A keeper's machine has 6 cores, since its network's tunnel took about two in run 2.

@@ -62,6 +62,7 @@ type conn struct {
 	*world
 	socket *rawudp.Socket
 	opened mono.Time
+	waited time.Duration // by the last packet that was read; only the reader uses it
 
 	mu     sync.Mutex
 	link   *impair.Link
@@ -70,7 +71,6 @@ type conn struct {
 	queue  parcels
 	lookAt mono.Time // when the socket is next emptied
 	closed bool
-	waited time.Duration // by the last packet that was read
 }
 
 func newConn(w *world, file *os.File) (*conn, error) {
@@ -182,33 +182,37 @@ func (c *conn) collect() {
 
 // ReadFromUDPAddrPort implements skein.Conn.
 func (c *conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+	p, err := c.next()
+	if err != nil {
+		return 0, netip.AddrPort{}, err
+	}
+	defer spareParcels.Put(p)
+	c.waited = c.taken(p, c.now())
+	return copy(into, p.packet()), p.from, nil
+}
+
+// next waits for a packet to get through.
+func (c *conn) next() (*parcel, error) {
 	for {
 		c.gate.pass()
 		p, wait, listen := c.arrived()
 		if p != nil {
-			n, from := p.open(into)
-			return n, from, nil
+			return p, nil
 		}
 		if c.socket.Wait(wait, listen) != nil {
-			return 0, netip.AddrPort{}, net.ErrClosed
+			return nil, net.ErrClosed
 		}
 	}
 }
 
-// Poll reads a packet if one has got through, so that a keeper reads in batches as it does from a real socket.
-func (c *conn) Poll(into []byte) (size int, from netip.AddrPort, ok bool) {
-	p, _, _ := c.arrived()
-	if p != nil {
-		size, from = p.open(into)
-	}
-	return size, from, p != nil
+// taken counts a packet that the node reads now, and returns how long it has waited for that.
+func (c *conn) taken(p *parcel, now mono.Time) time.Duration {
+	c.meter.Received(p.at, p.size+impair.HeaderBytes, c.lateness(p.at, now))
+	c.app.overhead.Add(int64(p.size + impair.HeaderBytes))
+	return now.Sub(p.at)
 }
 
-// open copies the packet out, and recycles the parcel.
-func (p *parcel) open(into []byte) (size int, from netip.AddrPort) {
-	defer spareParcels.Put(p)
-	return copy(into, p.bytes[headerSize:][:p.size]), p.from
-}
+func (p *parcel) packet() []byte { return p.bytes[headerSize:][:p.size:p.size] }
 
 // arrived returns a packet that has got through, or else how to wait for one.
 func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
@@ -230,9 +234,6 @@ func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 		case p.at > now.Add(grain): // a shorter time on the downlink is made up for by the rounding below
 			heap.Push(&c.queue, p)
 		default:
-			c.waited = now.Sub(p.at)
-			c.meter.Received(p.at, p.size+impair.HeaderBytes, c.lateness(p.at, now))
-			c.app.overhead.Add(int64(p.size + impair.HeaderBytes))
 			return p, 0, false
 		}
 	}

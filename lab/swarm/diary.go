@@ -45,6 +45,9 @@ type Notes struct {
 	Usage  map[int]usage
 	Shared usage
 	Load   Load
+	// Samples say how the machine's cores were used, step by step. Course is what the last round of judging adds from its records.
+	Samples []Sample
+	Course  Course
 }
 
 // diary keeps a supervisor's notes on disk, so that the same command can carry on after a kill.

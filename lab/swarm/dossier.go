@@ -136,7 +136,7 @@ func Examine(records string, d *Dossier) (*Sheet, error) {
 	case !notes.Finished:
 		return nil, fmt.Errorf("slice %d has not run to its end", notes.Machine)
 	case d.Round() == 0:
-		notes.Usage = nil
+		notes.Usage, notes.Samples = nil, nil
 		return sheet, nil
 	case !notes.sameRun(&d.Notes[0]):
 		return nil, errors.New("the dossier is from another run")
@@ -156,7 +156,11 @@ func Examine(records string, d *Dossier) (*Sheet, error) {
 			return nil, err
 		}
 	}
-	notes.Usage = nil
+	if notes.Usage = nil; d.Round() < judge.Rounds {
+		notes.Samples = nil // each round's notes go to all machines, but for the last
+	} else if err := notes.trace(records, p, nodes); err != nil {
+		return nil, err
+	}
 	sheet.Findings, err = j.Examine(nodes, func(node int) []byte { return logs[node] })
 	return sheet, err
 }
@@ -212,7 +216,7 @@ func (d *Dossier) Report() (*report.Report, error) {
 		return nil, err
 	}
 	r := j.Report()
-	r.Extra = map[string]any{"machines": machinesOf(d.Notes)}
+	r.Extra = map[string]any{"machines": machinesOf(d.Notes), "phases": phasesOf(d.Notes)}
 	if why := d.Notes[0].Unsettled; why != "" {
 		r.Extra["unsettled"] = why
 	}

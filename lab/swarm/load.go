@@ -24,14 +24,31 @@ type Load struct {
 }
 
 // readLoad returns the machine's counters since it booted.
-func readLoad() Load {
-	var user, nice, system, idle, wait, irq, soft, stolen, skip int64
-	l := Load{Cores: runtime.NumCPU()}
-	scanProc("stat", "cpu ", &user, &nice, &system, &idle, &wait, &irq, &soft, &stolen)
+func readLoad(use CoreUse) Load {
+	var skip int64
+	l := Load{Cores: runtime.NumCPU(), Busy: use.total() - use.Idle - use.DiskWait, Total: use.total()}
 	scanProc("net/snmp", "Udp: ", &skip, &skip, &skip, &skip, &l.SocketDrops)
-	l.Busy = user + nice + system + irq + soft + stolen
-	l.Total = l.Busy + idle + wait
 	return l
+}
+
+// CoreUse says what a machine's cores did, in the kernel's ticks. Stolen is the time that a virtual machine's host gave to others.
+type CoreUse struct{ User, Kernel, DiskWait, Stolen, Idle int64 }
+
+// tick is the kernel's unit in /proc/stat.
+const tick = 10 * time.Millisecond
+
+// readCoreUse returns the use since the machine booted.
+func readCoreUse() CoreUse {
+	var user, nice, system, idle, wait, irq, soft, stolen int64
+	scanProc("stat", "cpu ", &user, &nice, &system, &idle, &wait, &irq, &soft, &stolen)
+	return CoreUse{user + nice, system + irq + soft, wait, stolen, idle}
+}
+
+func (u CoreUse) total() int64 { return u.User + u.Kernel + u.DiskWait + u.Stolen + u.Idle }
+
+// plus returns the sum of u and so many times v.
+func (u CoreUse) plus(times int64, v CoreUse) CoreUse {
+	return CoreUse{u.User + times*v.User, u.Kernel + times*v.Kernel, u.DiskWait + times*v.DiskWait, u.Stolen + times*v.Stolen, u.Idle + times*v.Idle}
 }
 
 // addChange adds what the counters gained between two readings.

@@ -135,6 +135,6 @@ func (n entering) enter(e record.Event) {
 		n.kept(e)
 	case record.LookCost:
 		r.LookCost(e.At, e.Then, int64(e.Seq))
-	case record.Repaired: // only shown, not judged
+	case record.Repaired, record.Joined: // only shown, not judged
 	}
 }

@@ -73,6 +73,10 @@ type Phone struct {
 	Pass string
 	// KeeperUplinkMbit is the uplink that a keeper is configured with.
 	KeeperUplinkMbit uint
+	// StatusLog, if set, is the file to which a keeper appends its status every few seconds.
+	StatusLog string
+	// WarmsUp is true if the node starts before the sending period.
+	WarmsUp bool
 	// Addr returns the address at which a node starts.
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).

@@ -44,7 +44,7 @@ type setup struct {
 	Seed                int64
 	Zero                time.Time
 	// MeterFrom is a whole number of seconds before the sending period, which lasts from Start until End.
-	MeterFrom, Start, End mono.Time
+	MeterFrom, Start, End, Deadline mono.Time
 	// Started is when the node was due to start. What it was to send before then is forgotten.
 	Started   mono.Time
 	Link      impair.Profile
@@ -52,8 +52,8 @@ type setup struct {
 	Channels  []Channel
 	Directory directory
 	// Addrs holds every node's address under a Network, and is empty otherwise.
-	Addrs                       []netip.AddrPort
-	Dir, Record, Meter, Profile string
+	Addrs                                  []netip.AddrPort
+	Dir, Record, Meter, Profile, StatusLog string
 	// Sleeps is true for a sleeper, Asleep if it is to stay so, and Cold if a wake starts it.
 	Sleeps, Asleep, Cold bool
 	MayLosePower         bool
@@ -96,7 +96,7 @@ type world struct {
 func newWorld(s setup, history *plan.History, socket *os.File) (w *world, err error) {
 	w = &world{setup: s, clock: newClock(s.Zero)}
 	w.history.Store(history)
-	if w.meter, err = record.OpenMeter(s.Meter, s.MeterFrom, s.End); err != nil {
+	if w.meter, err = record.OpenMeter(s.Meter, s.MeterFrom, s.Deadline); err != nil {
 		return nil, err
 	}
 	if w.waste, err = record.OpenWaste(wastePath(s.Record), len(s.Channels)); err != nil {
@@ -137,7 +137,7 @@ func (w *world) live(ctx context.Context, system System) error {
 		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
 	p.Waste, p.InSendingPeriod = w.waste, func() bool { return w.Start <= w.now() && w.now() < w.End }
-	p.KeeperUplinkMbit = w.KeeperUplinkMbit
+	p.KeeperUplinkMbit, p.StatusLog, p.WarmsUp = w.KeeperUplinkMbit, w.StatusLog, opened < w.Start
 	p.Pass, p.Stored, p.Pushed, p.Asleep = w.Pass, w.app.stored, w.app.pushed, w.StartsAsleep()
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }

@@ -65,12 +65,6 @@ type PacketConn interface {
 // OneByOne makes a Port of a socket that takes one packet at a time.
 func OneByOne(conn PacketConn) Port { return &plainPort{conn: conn} }
 
-// poller is a [PacketConn] that can also read a datagram without waiting for one, as the lab's can. A keeper sends a run of
-// cells after each batch, so with batches of one its packets would queue for seconds behind the streams.
-type poller interface {
-	Poll(into []byte) (size int, from netip.AddrPort, ok bool)
-}
-
 type plainPort struct {
 	conn PacketConn
 	// buffer holds any datagram, since Windows fails the read of one that does not fit.
@@ -84,14 +78,7 @@ func (p *plainPort) ReadBatch() ([]Datagram, time.Duration, error) {
 	if err != nil || size > longestDatagram {
 		return nil, 0, err
 	}
-	p.read = p.read[:0]
-	waiting, polls := p.conn.(poller)
-	for rest, more := p.buffer[:], true; more; {
-		p.read = append(p.read, Datagram{netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), rest[:size:size]})
-		if rest, more = rest[size:], false; polls && len(rest) >= longestDatagram {
-			size, from, more = waiting.Poll(rest[:longestDatagram])
-		}
-	}
+	p.read = append(p.read[:0], Datagram{netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), p.buffer[:size:size]})
 	if timed, ok := p.conn.(interface {
 		Waited(period time.Duration) time.Duration
 	}); ok {

@@ -22,6 +22,8 @@ type Second struct {
 	BytesOut, BytesIn, PacketsOut, PacketsIn atomic.Uint32
 	// Carried counts the messages of other authors that it published.
 	Carried atomic.Uint32
+	// Dropped counts the packets that found a keeper's port full.
+	Dropped atomic.Uint32
 	// Late sums the nanoseconds for which packets that had arrived waited for the node to take them.
 	Late atomic.Int64
 }

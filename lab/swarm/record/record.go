@@ -46,6 +46,7 @@ const (
 	Pushed                       // the keeper has pushed Seq to Phone, where it is due at Then
 	PushWoke                     // a push has woken a channel
 	EndedAsleep                  // the process was ended, for a sleep that was due at Then
+	Joined                       // in the warm-up, the channel is synced and has its fleet
 )
 
 // Position is where an app stands in a channel's log.
