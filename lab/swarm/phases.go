@@ -109,7 +109,7 @@ type Straggler struct {
 // phasesOf leaves out a phase in which no phone took part.
 func phasesOf(notes []Notes) (phases Phases) {
 	for p := range phaseCount {
-		if summary := p.sum(notes); summary.Work > 0 {
+		if summary := p.sum(notes); summary.Work > 0 || summary.Unfinished > 0 {
 			phases = append(phases, summary)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func TestARealRunSaysWhenEachPhaseEnded(t *testing.T) {
 	t.Parallel()
 	s := small(t, "120s")
-	s.Keepers, s.Channels[0].Keepers, s.Warmup, s.Channels[0].Backlog = 3, 3, 2*time.Second, 0
+	s.Keepers, s.Channels[0].Keepers, s.Warmup, s.Channels[0].Backlog = 3, 3, 12*time.Second, 0 // the first members of a channel take 10 s to call it synced
 	profiles := t.TempDir()
 	r, err := Run(t.Context(), Config{Scenario: s, System: Skein{}, ProfileDir: profiles})
 	wantKept(t, r, err)
@@ -25,7 +25,7 @@ func TestARealRunSaysWhenEachPhaseEnded(t *testing.T) {
 		t.Fatalf("the phases of %d deliveries are %+v", r.Deliveries, phases)
 	}
 	for _, p := range phases {
-		if p.Machines.Max != p.Phones.Max || p.Last[0].Done != p.Machines.Max || p.PhoneUse.PacketsIn == 0 {
+		if len(p.Last) != 1 || p.Machines.Max != p.Phones.Max || p.Last[0].Done != p.Machines.Max || p.PhoneUse.PacketsIn == 0 {
 			t.Errorf("%+v does not end with its last phone, or has no traffic", p)
 		}
 	}
