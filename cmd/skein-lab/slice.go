@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/skein/internal/dedicated"
 	"kestrel.example/skein/lab/swarm"
 )
 
@@ -59,6 +60,9 @@ func sliceCommand(ctx context.Context, args []string) error {
 	}
 	s.Zero = time.Unix(*start, 0)
 	c.Slice = s.Slice
+	if s.KeepersApart && s.Index >= len(s.Hosts)-c.Scenario.Keepers {
+		dedicated.Apply(ctx)
+	}
 	return swarm.RunSlice(ctx, c)
 }
 

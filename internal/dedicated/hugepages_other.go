@@ -1,0 +1,7 @@
+//go:build !linux
+
+package dedicated
+
+import "context"
+
+func keepHugePages(context.Context) {}
