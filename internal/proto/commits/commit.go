@@ -28,6 +28,8 @@ type part struct {
 	commit *store.Commit
 	// batch, unless nil, is all that the journal must make durable to stand in for the part.
 	batch *disk.Batch
+	// journaled is true while the journal is taken to do so.
+	journaled bool
 	// chore, unless nil, runs beside the store's syncs. OfSettings is true if it is a step in writing the settings.
 	chore      disk.SyncFunc
 	ofSettings bool
@@ -49,9 +51,10 @@ func (c *Commit) Run() error {
 	var journaled, direct []*part
 	var batches []*disk.Batch
 	beside := c.chores
+	c.eachPart(func(p *part) { p.journaled = p.batch != nil && p.batch.Taken && p.commit.Present() == nil })
 	for i := range c.parts {
 		part := &c.parts[i]
-		if part.batch == nil || !part.batch.Taken || part.commit.Present() != nil {
+		if !part.journaled {
 			direct = append(direct, part)
 			continue
 		}
@@ -72,18 +75,39 @@ func (c *Commit) Run() error {
 	errs := []error{c.runParts(direct, beside)}
 	first := len(direct)
 	for _, part := range journaled {
-		if !part.batch.Taken {
+		if part.journaled = part.batch.Taken; part.journaled {
+			part.err = err
+		} else {
 			direct, part.chore = append(direct, part), nil
-		} else if part.err = err; err == nil {
-			part.commit.Journaled()
 		}
 	}
+	c.eachPart(func(p *part) {
+		if p.journaled && p.err == nil {
+			p.commit.Journaled()
+		}
+	})
 	errs = append(errs, c.runParts(direct[first:], nil))
 	c.writeNotes(slices.DeleteFunc(direct, func(part *part) bool { return part.err != nil }))
 	if c.task != nil {
 		c.taskErr = c.task.Run() // its caller is told
 	}
 	return errors.Join(errs...)
+}
+
+// eachPart is for work that makes system calls and no sync. In a keeper's commit of hundreds of channels, that takes longer than
+// the journal's sync, so the cores share it.
+func (c *Commit) eachPart(do func(*part)) {
+	const shortestRun, mostRuns = 32, 8
+	var runs []disk.Syncer
+	for run := range slices.Chunk(c.parts, max(shortestRun, (len(c.parts)+mostRuns-1)/mostRuns)) {
+		runs = append(runs, disk.SyncFunc(func() error {
+			for i := range run {
+				do(&run[i])
+			}
+			return nil
+		}))
+	}
+	_ = c.fs.SyncAll(runs) // none fails
 }
 
 // runParts runs them side by side, since channels share no files. But one that borrows the reserve runs alone, or the

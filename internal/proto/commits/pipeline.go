@@ -83,8 +83,8 @@ func (p *Pipeline) Begin(now mono.Time, task *Task) *Commit {
 }
 
 func (p *Pipeline) begin(now mono.Time, writers []*Writer, task *Task) *Commit {
-	commit := &Commit{fs: p.fs, journal: p.journal, task: task}
-	var batches []*disk.Batch
+	commit := &Commit{fs: p.fs, journal: p.journal, task: task, parts: make([]part, 0, len(writers))}
+	batches := make([]*disk.Batch, 0, len(writers))
 	var idle []*Writer
 	for _, w := range writers {
 		if w.queued = false; w.channel.StoreClosed() {
