@@ -265,9 +265,10 @@ func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 
 func (p *Packer) drop(goes func(deposit) bool) {
 	p.unpacked = slices.DeleteFunc(p.unpacked, func(d deposit) bool {
-		if goes(d) {
+		gone := goes(d)
+		if gone {
 			delete(p.ids, d.ID)
 		}
-		return !p.ids[d.ID]
+		return gone
 	})
 }

@@ -31,9 +31,9 @@ type Reserve struct {
 
 	mu           sync.Mutex
 	needs, debts map[string]int64
-	// owed is the sum of debts. wanted is that and the greatest of needs, and held how much of it the file is known to have.
-	owed, wanted, held int64
-	lent               bool
+	// owed is the sum of debts, and greatest the greatest of needs. wanted is both, and held how much of it the file is known to have.
+	owed, greatest, wanted, held int64
+	lent                         bool
 }
 
 // New returns the reserve of a folder. It writes nothing yet.
@@ -47,9 +47,7 @@ func (r *Reserve) Hold(owner string, bytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if bytes -= bytes % step; bytes != r.needs[owner] {
-		before := r.greatestNeed()
-		r.needs[owner] = bytes
-		r.wanted += r.greatestNeed() - before
+		r.setNeed(owner, bytes)
 	}
 	if r.lent {
 		return errLent
@@ -57,8 +55,15 @@ func (r *Reserve) Hold(owner string, bytes int64) error {
 	return r.fit()
 }
 
-func (r *Reserve) greatestNeed() int64 {
-	return slices.Max(slices.AppendSeq([]int64{0}, maps.Values(r.needs)))
+// setNeed looks at the other owners only if the greatest need falls, since a keeper has thousands.
+func (r *Reserve) setNeed(owner string, bytes int64) {
+	before, wasGreatest := r.greatest, r.needs[owner] == r.greatest
+	if r.needs[owner] = bytes; bytes >= r.greatest {
+		r.greatest = bytes
+	} else if wasGreatest {
+		r.greatest = slices.Max(slices.Collect(maps.Values(r.needs)))
+	}
+	r.wanted += r.greatest - before
 }
 
 // Owe notes room that an owner is bound to take later. The next Hold holds back the sum of that too, in whole steps.
