@@ -22,8 +22,12 @@ import (
 )
 
 const (
-	// A front whose packets wait for over longWait drops most hellos unread. So it catches up, and the sessions that stand lose no packets.
+	// A front whose packets wait for over longWait drops probes.
 	longWait = 100 * time.Millisecond
+	// The engine may keep calls waiting engineSlack times as long as a front its packets, before fewer sessions begin.
+	engineSlack = 4
+	// A read that brings fewer than fullBatch packets has emptied the socket.
+	fullBatch = 64
 	// writeEvery is how many packets a front gathers at most before it sends them.
 	writeEvery = 256
 	// cellsInTurn is how many packets of streams it sends before it looks for other work. They take about a quarter of a millisecond.
@@ -60,8 +64,9 @@ type front struct {
 	counts    Counts
 	budget    budget
 	postponed postponed
-	hellos    helloShares
 	delays    Delays
+	// drainedAt is when a read last emptied the socket.
+	drainedAt mono.Time
 	// cameAt is when the packet that is being handled reached the socket.
 	cameAt mono.Time
 	// wall is the time of the present turn. Out and notes gather what it yields.
@@ -167,6 +172,7 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 	}
 	cameAt := now.Add(-f.lag())
 	f.cameAt = cameAt
+	f.reportDelay(now, len(datagrams))
 	for _, d := range datagrams {
 		f.receive(now, d, behind)
 	}
@@ -192,11 +198,20 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 	}
 }
 
+// reportDelay follows a read of so many packets. A small socket drops packets before they have waited long, so the
+// time for which it has not been empty counts too.
+func (f *front) reportDelay(now mono.Time, packets int) {
+	if packets == 0 {
+		return
+	}
+	if packets < fullBatch {
+		f.drainedAt = now
+	}
+	f.endpoint.Waited(now, max(f.lag(), now.Sub(f.drainedAt), f.group.inbox.wait(light)/engineSlack))
+}
+
 func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
 	packet, ofKeeper := consent.Peek(d.Data), f.group.isKeeper(d.Addr)
-	if behind {
-		f.hellos.packets++
-	}
 	// A phone whose probes wait for the engine sends more of them, and then tries a tunnel. But phones whose hellos are
 	// dropped all probe, and the answers would keep the front behind.
 	if answer := fallback.Answer(packet, f.group.key); answer != nil && behind {
@@ -214,10 +229,6 @@ func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {
 	}
 	f.counts.PacketsIn++
 	f.counts.BytesIn += uint64(len(d.Data))
-	if behind && session.IsHello(packet) && !f.hellos.take(now, packet) {
-		f.counts.TurnedAway++
-		return
-	}
 	f.endpoint.Receive(now, d.Addr, f.consent.In(d.Addr, d.Data))
 }
 

@@ -25,6 +25,7 @@ import (
 // The first bytes of packets, and of requests.
 const (
 	sessionHello, linkHello, linkData = byte(0x21), byte(link.KindHello), byte(link.KindData)
+	sessionData                       = byte(0x23)
 	aWatch, aDeposit, aList           = byte(3), byte(4), byte(6)
 )
 
@@ -197,27 +198,6 @@ func TestAStalePacketIsDroppedUnlessItIsASiblings(t *testing.T) {
 		<-b.steps
 		if got := kindsOf((<-b.steps).Datagrams); !slices.Equal(got, []byte{sessionHello}) || b.Counts().TurnedAway != 2 {
 			t.Errorf("the engine got %x", got)
-		}
-	})
-}
-
-func TestAFrontThatFallsBehindDropsHellosButSessionsThatStandGoOn(t *testing.T) {
-	run(t, func(t *testing.T, b *bench) {
-		setWait := func(wait time.Duration) {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			b.socketWait = wait
-		}
-		setWait(2 * longWait)
-		if b.call(aWatch); b.Counts().Load != (session.Load{TurnedAway: 2}) {
-			t.Errorf("%+v", b.Counts())
-		}
-		setWait(0)
-		b.converse(time.Second)
-		<-b.steps
-		setWait(2 * longWait)
-		if b.call(aWatch); len((<-b.steps).Requests) != 1 {
-			t.Error("the session that stands was not served")
 		}
 	})
 }

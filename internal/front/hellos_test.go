@@ -6,15 +6,43 @@ import (
 	"time"
 )
 
-func (b *bench) fallBehind() {
+func (b *bench) setWait(wait time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.socketWait = 2 * longWait
+	b.socketWait = wait
+}
+
+// fallBehind has the front read its packets late from now on, and plays until it has found that this lasts.
+func (b *bench) fallBehind() {
+	b.setWait(2 * longWait)
+	for range 2 {
+		time.Sleep(longWait)
+		b.bring(phoneAddr, sessionData)
+	}
+}
+
+func TestAFrontThatFallsBehindTurnsHellosAwayButSessionsThatStandGoOn(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		b.fallBehind()
+		b.bring(phoneAddr, slices.Repeat([]byte{sessionHello}, 10)...)
+		before := b.Counts().TurnedAway
+		if b.call(aWatch); b.Counts().TurnedAway != before+2 || b.Counts().Handshakes != 0 {
+			t.Errorf("%+v", b.Counts())
+		}
+		b.setWait(0)
+		b.converse(time.Second)
+		<-b.steps
+		b.fallBehind()
+		if b.call(aWatch); len((<-b.steps).Requests) != 1 {
+			t.Error("the session that stands was not served")
+		}
+	})
 }
 
 func TestAFrontThatStaysBehindLetsAPhoneIn(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		b.fallBehind()
+		b.bring(phoneAddr, slices.Repeat([]byte{sessionHello}, 10)...)
 		b.call(aWatch)
 		b.converse(2 * time.Second)
 		select {
@@ -30,19 +58,15 @@ func TestAFrontThatStaysBehindLetsAPhoneIn(t *testing.T) {
 
 func TestAFrontThatIsBehindTakesABoundedShareOfEachKindOfHello(t *testing.T) {
 	const resumingHello, flood = byte(0x28), 640
-	for name, c := range map[string]struct {
-		kinds []byte
-		taken int
-	}{
-		"full":     {[]byte{sessionHello}, 10},
-		"resuming": {[]byte{resumingHello}, 40},
-		"both":     {[]byte{sessionHello, resumingHello}, 49},
-	} {
+	for name, kinds := range map[string][]byte{"full": {sessionHello}, "resuming": {resumingHello}, "both": {sessionHello, resumingHello}} {
 		run(t, func(t *testing.T, b *bench) {
 			b.fallBehind()
-			b.bring(phoneAddr, slices.Repeat(c.kinds, flood/len(c.kinds))...)
-			if taken := flood - int(b.Counts().TurnedAway); taken != c.taken {
-				t.Errorf("%s: it took %d of %d hellos, not %d", name, taken, flood, c.taken)
+			for range flood / len(kinds) {
+				time.Sleep(time.Millisecond)
+				b.bring(phoneAddr, kinds...)
+			}
+			if taken := flood - int(b.Counts().TurnedAway); taken < 2 || taken > 10 {
+				t.Errorf("%s: it took %d of %d hellos", name, taken, flood)
 			}
 		})
 	}

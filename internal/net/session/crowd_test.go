@@ -26,6 +26,8 @@ const (
 type posted struct {
 	phone int
 	data  []byte
+	// cameAt is when it entered the server's socket.
+	cameAt mono.Time
 }
 
 // crowd is phones that wake and stay awake. Each looks, and then has a call answered every 30 s, as a watch is.
@@ -46,6 +48,9 @@ type crowd struct {
 	watchedAt                 []mono.Time
 	// looked counts the phones whose look has ended.
 	looked int
+	// priority returns that of a phone's look. Waits holds how long each look took, or 0.
+	priority func(phone int) Priority
+	waits    [crowdSize]time.Duration
 }
 
 func crowdAddr(phone int) netip.AddrPort {
@@ -53,11 +58,11 @@ func crowdAddr(phone int) netip.AddrPort {
 }
 
 func newCrowd(seed uint64) *crowd {
-	c := &crowd{now: 1, rand: rand.New(rand.NewPCG(seed, 0))}
+	c := &crowd{now: 1, priority: func(int) Priority { return Routine }, rand: rand.New(rand.NewPCG(seed, 0))}
 	entropy := rand.NewChaCha8([32]byte{byte(seed)})
 	post := func(way *[]posted, phone int, packet []byte) {
 		if c.rand.Float64() >= 0.15 {
-			*way = append(*way, posted{phone, slices.Clone(packet)})
+			*way = append(*way, posted{phone, slices.Clone(packet), c.now.Add(crowdDelay * crowdStep)})
 		}
 	}
 	c.server = New(Config{Key: keyOf(server), Suite: linktest.Unsigned{}, Entropy: entropy, Jobs: &c.jobs, Shares: slowness, Send: func(to netip.AddrPort, packet []byte) {
@@ -81,12 +86,13 @@ func newCrowd(seed uint64) *crowd {
 	return c
 }
 
-func (c *crowd) wake(phone *Endpoint) {
+func (c *crowd) wake(index int) {
+	phone, wokeAt := c.phones[index], c.now
 	to := Server{c.server.self.key, addrs[server]}
 	var watch func(mono.Time, []byte)
 	watch = func(now mono.Time, _ []byte) { phone.Call(now, &Call{To: to, Request: []byte("watch"), Done: watch}) }
-	phone.Call(c.now, &Call{To: to, Request: []byte("look"), Early: 40, Urgent: true, Done: func(now mono.Time, _ []byte) {
-		c.looked++
+	phone.Call(c.now, &Call{To: to, Request: []byte("look"), Early: 40, Urgent: true, Priority: c.priority(index), Done: func(now mono.Time, _ []byte) {
+		c.looked, c.waits[index] = c.looked+1, now.Sub(wokeAt)
 		watch(now, nil)
 	}})
 }
@@ -118,9 +124,9 @@ func (c *crowd) serve(arrivals []posted) {
 	}
 	for ; len(c.socket) > 0 && c.forPackets > 0; c.socket = c.socket[1:] {
 		c.forPackets -= readCost
-		if p := c.socket[0]; len(c.socket) < crowdSocket/2 || !IsHello(p.data) { // a front that is behind drops them
-			c.server.Receive(c.now, crowdAddr(p.phone), p.data)
-		}
+		p := c.socket[0]
+		c.server.Waited(c.now, c.now.Sub(p.cameAt))
+		c.server.Receive(c.now, crowdAddr(p.phone), p.data)
 	}
 	if c.line = append(c.line, c.jobs.Take()...); c.forPackets > 0 {
 		c.forPackets, c.forHandshakes = 0, c.forHandshakes+c.forPackets
@@ -141,7 +147,7 @@ func (c *crowd) serve(arrivals []posted) {
 func (c *crowd) runFor(within, until time.Duration) {
 	for woken := 0; time.Duration(c.now) < until; c.step() {
 		for ; woken < crowdSize && within*time.Duration(woken)/crowdSize < time.Duration(c.now); woken++ {
-			c.wake(c.phones[woken])
+			c.wake(woken)
 		}
 	}
 }
@@ -157,7 +163,7 @@ func TestACrowdOfTenTimesTheServersCapacityGetsThrough(t *testing.T) {
 			t.Errorf("seed %d: %d looks took %+v", seed, c.looked, c.server.Load())
 		}
 	}
-	if slices.Sort(looked); looked[1] < 800 {
+	if slices.Sort(looked); looked[1] < 880 {
 		t.Errorf("after 30 s, %v looks had ended", looked)
 	}
 }

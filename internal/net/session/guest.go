@@ -121,14 +121,23 @@ func (e *Endpoint) oldestUnproved() *guest {
 
 func (e *Endpoint) full() bool { return len(e.guests) >= maxGuests/e.config.Shares }
 
-func (e *Endpoint) overloaded(now mono.Time) bool {
+// handshakesWait returns for how long the oldest handshake has waited for a core.
+func (e *Endpoint) handshakesWait(now mono.Time) time.Duration {
 	for len(e.line) > 0 && e.greetings[e.line[0].session] != e.line[0] {
 		e.line[0], e.line = nil, e.line[1:]
 	}
-	return len(e.line) >= MaxGreetings/e.config.Shares || len(e.line) > 0 && now.Sub(e.line[0].cameAt) > longestQueue
+	if len(e.line) == 0 {
+		return 0
+	}
+	return now.Sub(e.line[0].cameAt)
 }
 
-func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte) {
+func (e *Endpoint) overloaded(now mono.Time) bool {
+	return e.handshakesWait(now) > longestQueue || len(e.line) >= MaxGreetings/e.config.Shares
+}
+
+// receiveHello takes the claim of a knock, or nil.
+func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte, c *claim) {
 	mark := fingerprintOf(packet)
 	switch g, pending := e.guests[mark.session], e.greetings[mark.session]; {
 	case g != nil:
@@ -140,8 +149,12 @@ func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byt
 		if pending.fingerprint == mark {
 			pending.copies = 1
 		}
-	default:
+	case e.admission.admits(now, e.room(now, packet), c):
 		e.takeHello(now, from, mark, packet)
+	default:
+		if e.load.TurnedAway++; c != nil {
+			e.sayBusy(now, from, packet, *c)
+		}
 	}
 }
 

@@ -18,6 +18,7 @@
 //
 // The handshake is Noise IK, between the nodes' keys as RFC 7748 maps them. A hello can be replayed, so it gets one packet
 // that is no longer. A caller that has been to the server before spares it the handshake's arithmetic: see resume.go.
+// A server that is behind has callers wait their turn: see admission.go and knock.go.
 package session
 
 import (
@@ -47,6 +48,7 @@ const (
 	kindToCaller
 
 	kindResume, kindRequest, kindCell = 0x28, 0x29, 0x2a
+	kindKnock, kindBusy               = 0x2b, 0x2c
 )
 
 // id names a session at both ends. It is the start of the caller's ephemeral key, and follows the kind in every packet.
@@ -56,16 +58,18 @@ const idEnd = 1 + len(id{})
 
 // Owns reports whether a packet is for Endpoint.Receive.
 func Owns(packet []byte) bool {
-	return len(packet) > idEnd && (packet[0] >= kindHello && packet[0] <= kindToCaller || packet[0] >= kindResume && packet[0] <= kindCell)
+	return len(packet) > idEnd && (packet[0] >= kindHello && packet[0] <= kindToCaller || packet[0] >= kindResume && packet[0] <= kindBusy)
 }
 
 // IsHello reports whether a packet begins a session.
 func IsHello(packet []byte) bool {
-	return Owns(packet) && (packet[0] == kindHello || packet[0] == kindResume)
+	return Owns(packet) && (packet[0] == kindHello || packet[0] == kindResume || packet[0] == kindKnock)
 }
 
 // IsResumingHello reports whether a packet is a hello with a ticket.
-func IsResumingHello(packet []byte) bool { return Owns(packet) && packet[0] == kindResume }
+func IsResumingHello(packet []byte) bool {
+	return Owns(packet) && (packet[0] == kindResume || packet[0] == kindKnock && len(packet) > knockOverhead && packet[len(packet)-knockOverhead] == kindResume)
+}
 
 // ForServer reports whether a packet is a caller's, to a server.
 func ForServer(packet []byte) bool {
@@ -110,6 +114,7 @@ type Endpoint struct {
 
 	inviting
 	transfers
+	admission admission
 
 	callers   map[Server]*caller
 	dialled   map[id]*caller
@@ -193,10 +198,19 @@ func (e *Endpoint) plan(t *timer, due mono.Time) {
 
 // Receive handles a packet that the endpoint Owns, and may overwrite it.
 func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
+	e.admission.packets++
 	switch session := id(packet[1:]); packet[0] {
 	case kindHello, kindResume:
 		if e.Handler != nil && e.expects(now, from) {
-			e.receiveHello(now, from, packet)
+			e.receiveHello(now, from, packet, nil)
+		}
+	case kindKnock:
+		if e.Handler != nil && e.expects(now, from) {
+			e.receiveKnock(now, from, packet)
+		}
+	case kindBusy:
+		if c := e.dialled[session]; c != nil {
+			c.receiveBusy(now, packet)
 		}
 	case kindToServer:
 		if g := e.guests[session]; g != nil && g.addr == from {

@@ -19,6 +19,8 @@ type poll struct {
 	stuck bool
 	// longStuck is true once it has got nowhere for crowdPatience, or while too few keepers answer at all. Young is true before crowdSilence.
 	longStuck, young bool
+	// queued is true while enough keepers are alive, and it waits for its turn at one that is busy.
+	queued bool
 }
 
 // voter is one keeper's part in a poll.
@@ -81,12 +83,29 @@ func (p *poll) willing(g *guest) (willing int) {
 	return willing
 }
 
+// waitsInLine reports whether too few keepers have answered, and one of the others has said when to come back.
+func (p *poll) waitsInLine(now mono.Time, g *guest) (queued bool) {
+	for seat, v := range p.voters {
+		queued = queued || v.call != nil && g.Sessions.Queued(now, session.Server(g.keepers[seat]))
+	}
+	return queued && p.replies() < fleet.Quorum
+}
+
+// replies counts the keepers that have answered under some view.
+func (p *poll) replies() (count int) {
+	for _, v := range p.voters {
+		count += int(flag(v.view != fleet.View{}))
+	}
+	return count
+}
+
 // judge finds out whether the poll is stuck.
 func (p *poll) judge(now mono.Time, g *guest) {
 	silent, waited := p.willing(g) < fleet.Quorum, now.Sub(p.since)
+	p.queued = !silent && p.waitsInLine(now, g)
 	p.stuck = p.stuck || silent || waited >= patience
 	p.longStuck, p.young = silent || waited >= crowdPatience, waited < crowdSilence
-	if !p.longStuck || p.young {
+	if !p.longStuck || p.young || p.queued {
 		g.tickBy(now.Add(checkEvery))
 	}
 }

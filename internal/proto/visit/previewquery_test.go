@@ -233,3 +233,5 @@ func TestASummaryComesWhicheverKeeperIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func (*previewFleet) Queued(mono.Time, session.Server) bool { return false }

@@ -55,6 +55,9 @@ func (v *Visitor) callToRead(now mono.Time, to fleet.Keeper, request []byte, sin
 		v.noteRefusal(now, to, why)
 		refused(now, why)
 	})
+	if v.urgent {
+		call.Priority = session.Awaited
+	}
 	v.Sessions.Call(now, call)
 	return call
 }

@@ -59,6 +59,9 @@ func (v *Visitor) AwaitsWhoIsTold() bool { return v != nil && v.toldUntil != 0 }
 // AskWhoIsTold asks the keepers which of the given members have the fleet, once in a wake for each member. The same
 // call registers this member, if the roll says that it needs to.
 func (v *Visitor) AskWhoIsTold(now mono.Time, roll Roll, members []link.MemberID, self Registration) {
+	if v.toldUntil > now && v.Queued() && !v.urgent {
+		v.toldUntil = now.Add(toldTimeout)
+	}
 	if now >= v.toldUntil {
 		v.toldUntil = 0
 	} else {

@@ -1,0 +1,122 @@
+package session
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/net/link/linktest"
+)
+
+// playOut wakes a crowd within 10 s, and plays until all its looks have ended.
+func (c *crowd) playOut(t *testing.T) {
+	t.Helper()
+	for c.runFor(10*time.Second, 11*time.Second); c.looked < crowdSize; c.step() {
+		if time.Duration(c.now) > 45*time.Second {
+			t.Fatalf("%d looks have ended", c.looked)
+		}
+	}
+}
+
+func medianOf(waits []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(waits))[len(waits)/2]
+}
+
+func TestABusyServerAdmitsTheOldestCallersFirst(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(1)
+	c.playOut(t)
+	ends := c.waits
+	for i := range ends {
+		ends[i] += 10 * time.Second * time.Duration(i) / crowdSize
+	}
+	// With no order, both would end at the same time.
+	if early, late := medianOf(ends[300:500]), medianOf(ends[800:]); late-early < 5*time.Second {
+		t.Errorf("those that woke 4 s in ended at %v, and those that woke 9 s in at %v", early, late)
+	}
+}
+
+func TestSendsAndSyncsPassACrowdThatWaits(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(1)
+	c.priority = func(phone int) Priority { return [20]Priority{Awaited, Sending}[phone%20] }
+	c.playOut(t)
+	var waits [priorities][]time.Duration
+	for i := crowdSize / 2; i < crowdSize; i++ {
+		waits[c.priority(i)] = append(waits[c.priority(i)], c.waits[i])
+	}
+	if routine, syncs, sends := medianOf(waits[Routine]), medianOf(waits[Awaited]), medianOf(waits[Sending]); routine < 5*time.Second || max(syncs, sends) > time.Second {
+		t.Errorf("wakes took %v, syncs %v and sends %v", routine, syncs, sends)
+	}
+}
+
+// busyLine has a server whose bucket is empty, and whose line is long.
+func busyLine() (*line, Server) {
+	l := newLine(1, linktest.Unsigned{})
+	l.ends[server].admission = admission{rate: 1e-3, cutAt: mono.Time(time.Hour), bookedUntil: [priorities]mono.Time{mono.Time(time.Hour)}}
+	return l, Server{l.ends[server].self.key, addrs[server]}
+}
+
+func TestACallerThatIsToldToWaitIsSilentAndTakesItsServerForAlive(t *testing.T) {
+	l, to := busyLine()
+	l.ends[phone].Call(l.now, &Call{To: to, Urgent: true, Done: func(mono.Time, []byte) {}})
+	if l.run(firstPause/2, nil); len(l.sent[phone]) != 2 || !l.ends[phone].Queued(l.now, to) || l.ends[phone].Failing(to) {
+		t.Errorf("it has sent %d packets, and is queued: %v", len(l.sent[phone]), l.ends[phone].Queued(l.now, to))
+	}
+	l.ends[phone].Call(l.now, &Call{To: to, Priority: Sending, Done: func(mono.Time, []byte) {}})
+	if l.run(10*time.Millisecond, nil); len(l.sent[phone]) != 3 {
+		t.Errorf("a send has made that %d packets", len(l.sent[phone]))
+	}
+	l.loss = 1
+	if l.run(longestPause, nil); l.ends[phone].Queued(l.now, to) || !l.ends[phone].Failing(to) {
+		t.Error("it still waits for a server that has died")
+	}
+}
+
+func TestABusyServerSaysNothingToAStranger(t *testing.T) {
+	l, to := busyLine()
+	to.Key = l.ends[phone].self.key
+	l.ends[phone].Call(l.now, &Call{To: to, Done: func(mono.Time, []byte) {}})
+	if l.run(5*time.Second, nil); len(l.sent[server]) > 0 {
+		t.Errorf("it has sent %d packets", len(l.sent[server]))
+	}
+}
+
+func TestACallerIgnoresABusyAnswerThatIsDamaged(t *testing.T) {
+	l, to := busyLine()
+	send := l.ends[server].config.Send
+	l.ends[server].config.Send = func(to netip.AddrPort, packet []byte) {
+		packet[idEnd]++
+		send(to, packet)
+		send(to, packet[:idEnd+1])
+	}
+	l.ends[phone].Call(l.now, &Call{To: to, Done: func(mono.Time, []byte) {}})
+	if l.run(time.Second, nil); len(l.sent[server]) == 0 || l.ends[phone].Queued(l.now, to) {
+		t.Error("it is queued, or was never answered")
+	}
+}
+
+// The server may also have been replaced by an older one while its caller waited.
+func TestACallerReachesAServerThatDropsKnocks(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		l, to := busyLine()
+		answered, limit := false, 105*time.Millisecond
+		l.ends[phone].Call(l.now, &Call{To: to, Early: 1, Urgent: true, Done: func(mono.Time, []byte) { answered = true }})
+		if queued {
+			l.run(time.Second, nil)
+			limit = longestPause
+		}
+		l.start(server)
+		send := l.ends[phone].config.Send
+		l.ends[phone].config.Send = func(to netip.AddrPort, packet []byte) {
+			if packet[0] != kindKnock {
+				send(to, packet)
+			}
+		}
+		if l.run(limit, nil); !answered {
+			t.Errorf("queued: %v; it has no answer", queued)
+		}
+	}
+}
