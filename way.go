@@ -57,7 +57,7 @@ type way struct {
 // openWay readies a node's tunnels, once it has its key. A node that says it is public uses none.
 func (n *Node) openWay(o Options, fsys disk.FS) error {
 	w := &n.way
-	config := fallback.Config{Guess: o.Conn == nil && o.hooks.Resolver == nil, Roots: o.TunnelRoots}
+	config := fallback.Config{Guess: o.Conn == nil && o.hooks.Resolver == nil, Roots: o.TunnelRoots, Last: o.hooks.Tunnel}
 	if s, ok := n.socket.conn.(*udp.Socket); ok {
 		config.NAT64 = s.Translate
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,6 +107,20 @@ func TestWebCallsOfTheAPI(t *testing.T) {
 	equal(t, eval[bool](b.tab, `app.start({}).then((key) => key != %q && !app.channel)`, key), true)
 }
 
+// A browser cannot look a name up, so its tunnel does.
+func TestWebMeetsAMemberThroughANamedIntroducer(t *testing.T) {
+	beginWeb(t)
+	s, conn := startSite(t), Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { conn.Close() })
+	go func() { _ = skein.ServeIntroducer(t.Context(), conn) }()
+	b := newProfile(t).open(s.URL)
+	b.run(`app.start({ introducers: ["localhost:%d"] }).then(async () => { app.channel = await app.node.create("no keepers") })`, conn.LocalAddr().(*net.UDPAddr).Port)
+	s.ann = Join(t, Must(skein.ParseInvite(eval[string](b.tab, "app.channel.invite()"))))
+	s.ann.Say("ann 0")
+	b.run(`app.read(), app.channel.send("tab 0").then(({ id }) => app.channel.waitConfirmed(id))`)
+	new(inbox).checkAll(s, b, map[string]int{"tab": 1, "ann": 1})
+}
+
 func TestWebTabAndNativeNodeExchangeAPhoto(t *testing.T) {
 	beginWeb(t)
 	s, s3 := startSite(t), s3test.Start(t)
@@ -161,7 +176,7 @@ func TestWebChatPageRunsFromStaticFiles(t *testing.T) {
 	var photo bytes.Buffer
 	Check(png.Encode(&photo, image.NewGray(image.Rect(0, 0, 300, 200))))
 	b.pick(photo.Bytes())
-	b.shows("#log .tick", "✓✓|✓✓")
+	b.shows("#log .tick", "✓✓✓|✓✓✓")
 	b.click("#invite")
 	b.shows("#invite-text", "skein")
 	invite := Must(skein.ParseInvite(b.texts("#invite-text")))
@@ -190,11 +205,13 @@ func BenchmarkWebLoad(b *testing.B) {
 	var in inbox
 	var times []float64
 	load := func() {
-		s.ann.Keep("news")
+		news := fmt.Sprint("news ", len(times))
+		s.ann.Keep(news)
 		tab := p.open(s.URL)
 		tab.run(`app.start({}, %q).then(() => { window.openAt = performance.now(); app.read(%q || undefined) })`, s.ann.Invite(), in.position)
 		tab.until("app.firstAt > 0")
 		in.take(tab)
+		equal(b, in.texts[len(times)], news)
 		times = append(times, eval[float64](tab.tab, "app.firstAt"))
 		b.Logf("open after %.0f ms, the new message after %.0f ms", eval[float64](tab.tab, "openAt"), times[len(times)-1])
 		tab.do(chromedp.Navigate("about:blank"))

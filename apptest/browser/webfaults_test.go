@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/cdproto/cdp"
@@ -113,33 +114,64 @@ func TestWebFailsASendClearlyOnAFullQuota(t *testing.T) {
 	limit := func(bytes *float64) {
 		Must(chromedp.Call(b.ctx, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: s.URL, QuotaSize: bytes}))
 	}
+	const full = "full: no room for the message: the disk is full: this site has used all the storage that the browser allows it"
+	send := func(i int) string {
+		return eval[string](b.tab, `outcome(app.channel.send("big %d".padEnd(60_000), { key: "%[1]d" }))`, i)
+	}
+	b.run(`app.start({}, %q).then(() => app.node.create("spare")).then((spare) => spare.send("x"))`, s.ann.Invite())
 	limit(new(24e6))
-	b.run(`app.start({}, %q)`, s.ann.Invite())
-	b.run(`window.sendBig = (i) => app.channel.send(("big " + i).padEnd(60_000), { key: "big " + i })`)
 	saved := 0
-	for ; ; saved++ {
-		result := eval[string](b.tab, `outcome(sendBig(%d))`, saved)
-		if result != "ok" && result[:4] != "busy" {
-			equal(t, result, "full: no room for the message: the disk is full: this site has used all the storage that the browser allows it")
-			break
+	for result := "ok"; result != full; {
+		if result = send(saved); result == "ok" {
+			saved++
+		} else if result != full && !strings.HasPrefix(result, "busy") {
+			t.Fatal(result)
 		}
-		if result != "ok" {
-			saved--
-		}
-		if saved > 400 {
+		if saved*60_000 > 24e6 {
 			t.Fatal("the quota never filled")
 		}
 	}
 	s.ann.Say("ann 0")
 
-	// The node opens again on the full quota, and still has all that it saved.
+	// Far over its quota, the node still opens, reads its log, and can make room.
+	limit(new(1.0))
 	b.do(chromedp.Reload())
-	b.run(`app.start({})`)
-	b.run(`window.sendBig = (i) => app.channel.send(("big " + i).padEnd(60_000), { key: "big " + i })`)
+	b.run(`app.start({}).then(async () => { app.channel = await app.node.channel(%q); app.read() })`, s.ann.ID())
+	b.until("app.heard.length > 0")
+	b.fails(`app.node.channels().then((all) => all.find(({ name }) => name == "spare").leave({ discard: true }))`, "ok")
+
 	limit(nil)
-	Eventually(t, "room", func() bool { return eval[string](b.tab, `outcome(sendBig(%d))`, saved) == "ok" })
-	b.run(`app.read()`)
+	Eventually(t, "room", func() bool { return send(saved) == "ok" })
 	new(inbox).checkAll(s, b, map[string]int{"big": saved + 1, "ann": 1})
+}
+
+func TestWebSurvivesDamageToOneCopyOfItsTable(t *testing.T) {
+	beginWeb(t)
+	s := startSite(t)
+	s.cut()
+	b := newProfile(t).join(s)
+	damage := func(slots ...string) {
+		b.run(`app.node.close()`)
+		for _, slot := range slots {
+			b.until(`outcome(navigator.storage.getDirectory().then(async (root) => {
+				const file = await (await (await root.getDirectoryHandle("skein-default")).getFileHandle(%q)).createWritable({ keepExistingData: true });
+				await file.write({ type: "write", position: 40, data: "damage" });
+				await file.close();
+			})).then((result) => result == "ok")`, slot) // once the worker has let go of it
+		}
+	}
+	for i, slot := range []string{"table-a", "table-b"} {
+		b.run(`app.channel.send("tab %d")`, i)
+		damage(slot)
+		b.run(`app.start({})`)
+	}
+	s.heal()
+	b.run(`app.read()`)
+	new(inbox).checkAll(s, b, map[string]int{"tab": 2})
+
+	damage("table-a", "table-b")
+	b.fails(`skein.open()`, "damaged")
+	b.fails(`skein.destroy().then(() => skein.open())`, "ok")
 }
 
 func TestWebTreatsEvictionAsALostFolder(t *testing.T) {

@@ -25,6 +25,8 @@ type Hooks struct {
 	Uptime func() time.Duration
 	// Resolver replaces the system's DNS.
 	Resolver Resolver
+	// Tunnel is dialled at once, as if the last run had needed it, by a node that cannot have UDP.
+	Tunnel string
 	// NoCarriers makes the node publish each of its messages itself, however busy the channel.
 	NoCarriers bool
 	// Observe sees every protocol event. The node waits for it, so it must be quick and must not call

@@ -53,11 +53,11 @@ function checkSupport(): void {
 }
 
 /** Opens the node in a folder of the site's storage, and makes it if need be. The node rejoins its channels and resends what is unconfirmed. */
-export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers = [], key, outboxLimit, files, signal }: OpenOptions = {}): Promise<SkeinNode> {
+export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers, key, outboxLimit, files, signal }: OpenOptions = {}): Promise<SkeinNode> {
   checkSupport();
   signal?.throwIfAborted();
   const limited = files && { ...files, signer: new URL(files.signer, location.href).href, maxSize: files.maxSize || DEFAULT_MAX_FILE };
-  const options = JSON.stringify({ introducers: [tunnel ?? `wss://${location.host}`, ...introducers], outboxLimit, files: limited });
+  const options = JSON.stringify({ tunnel: tunnel ?? `wss://${location.host}`, introducers, outboxLimit, files: limited });
   const api = new Api(await Connection.open({ folder, options, key: key && new Uint8Array(key) }));
   try {
     return new SkeinNode(api, (await api.call<NodeStatus>("GET", "/node", { signal })).key, limited);

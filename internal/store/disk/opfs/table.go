@@ -40,7 +40,7 @@ type content struct {
 
 // openTable makes a table only if the folder is empty.
 func openTable(dir js.Value, empty bool) (_ *table, err error) {
-	t := &table{}
+	t, newest := &table{}, 0
 	defer func() {
 		for _, slot := range t.slots {
 			if err != nil && slot != nil {
@@ -57,7 +57,7 @@ func openTable(dir js.Value, empty bool) (_ *table, err error) {
 			return nil, err
 		}
 		if found := decode(stored); found.Serial > t.Serial {
-			t.content = found
+			t.content, newest = found, i
 		}
 	}
 	if t.Serial == 0 && !empty {
@@ -67,7 +67,8 @@ func openTable(dir js.Value, empty bool) (_ *table, err error) {
 		t.content = content{ID: rand.Text(), Names: map[string]uint64{}}
 		return t, t.change(func(map[string]uint64) {})
 	}
-	return t, t.slots[t.Serial%2].flush() // a worker may have been killed between its write and its flush
+	// A worker may have been killed before its flush, and a slot may be damaged. So the other slot gets a copy, and both are flushed.
+	return t, errors.Join(t.slots[newest].flush(), t.store(t.content, t.slots[1-newest], t.slots[newest]))
 }
 
 // decode returns zero for a slot that is not valid.
@@ -86,6 +87,11 @@ func decode(stored []byte) (c content) {
 func (t *table) change(edit func(names map[string]uint64)) error {
 	next := content{t.ID, t.Serial + 1, maps.Clone(t.Names)}
 	edit(next.Names)
+	return t.store(next, t.slots[next.Serial%2], t.slots[t.Serial%2])
+}
+
+// store makes next durable in the first slot, and copies it to the second.
+func (t *table) store(next content, first, second *handle) error {
 	text, _ := json.Marshal(next) // strings and numbers always encode
 	sum := sha256.Sum256(text)
 	encoded := slices.Concat(sum[:], text, []byte{0})
@@ -100,7 +106,6 @@ func (t *table) change(edit func(names map[string]uint64)) error {
 			}
 		}
 	}
-	first, second := t.slots[next.Serial%2], t.slots[t.Serial%2]
 	if _, err := first.WriteAt(encoded, 0); err != nil {
 		return err
 	}
