@@ -14,6 +14,7 @@ for hot in runtime internal/runtime/... math/bits encoding/binary internal/byteo
 done
 GOOS=js GOARCH=wasm go build "${flags[@]}" -trimpath -ldflags='-s -w' -o dist/skein.wasm ../cmd/skein-web
 install -m 644 "$(go env GOROOT)/lib/wasm/wasm_exec.js" ../LICENSE dist
+install -m 644 "$(go env GOROOT)/LICENSE" dist/LICENSE-go
 
 mkdir -p site/page/skein
 cp ../internal/app/page/files/* site/page

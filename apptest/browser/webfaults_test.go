@@ -169,6 +169,8 @@ func TestWebSurvivesDamageToOneCopyOfItsTable(t *testing.T) {
 	b.run(`app.read()`)
 	new(inbox).checkAll(s, b, map[string]int{"tab": 2})
 
+	b.do(chromedp.Reload()) // to end the reader
+	b.run(`app.start({})`)
 	damage("table-a", "table-b")
 	b.fails(`skein.open()`, "damaged")
 	b.fails(`skein.destroy().then(() => skein.open())`, "ok")
