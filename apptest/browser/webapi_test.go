@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"image"
 	"image/png"
@@ -17,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/storage"
 	"github.com/chromedp/chromedp"
 
 	"kestrel.example/skein"
@@ -73,6 +76,7 @@ func TestWebCallsOfTheAPI(t *testing.T) {
 	b.fails(`skein.destroy()`, "locked")
 	b.fails(`app.node.join("no invite")`, "bad_invite")
 	b.fails(`app.node.channel("../node")`, "not_found")
+	b.fails(`app.node.channel("..")`, "not_found")
 	b.fails(`app.node.upload(new Blob(["x"]))`, "no_file_store")
 	b.fails(`app.channel.send(new Uint8Array(65_537))`, "too_large")
 	b.fails(`app.channel.send({ text: "hi" })`, "bad_request")
@@ -107,13 +111,15 @@ func TestWebCallsOfTheAPI(t *testing.T) {
 	equal(t, eval[bool](b.tab, `app.start({}).then((key) => key != %q && !app.channel)`, key), true)
 }
 
-// A browser cannot look a name up, so its tunnel does.
+// A browser cannot look a name up, so its tunnel does. This site has TLS, as a real one would.
 func TestWebMeetsAMemberThroughANamedIntroducer(t *testing.T) {
 	beginWeb(t)
-	s, conn := startSite(t), Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	s, conn := newSite(t), Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	t.Cleanup(func() { conn.Close() })
 	go func() { _ = skein.ServeIntroducer(t.Context(), conn) }()
-	b := newProfile(t).open(s.URL)
+	s.StartTLS()
+	pin := sha256.Sum256(s.Certificate().RawSubjectPublicKeyInfo)
+	b := newProfile(t, chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(pin[:]))).open(s.URL)
 	b.run(`app.start({ introducers: ["localhost:%d"] }).then(async () => { app.channel = await app.node.create("no keepers") })`, conn.LocalAddr().(*net.UDPAddr).Port)
 	s.ann = Join(t, Must(skein.ParseInvite(eval[string](b.tab, "app.channel.invite()"))))
 	s.ann.Say("ann 0")
@@ -195,6 +201,22 @@ func TestWebChatPageRunsFromStaticFiles(t *testing.T) {
 	b.click("#log .attachment")
 	b.sees("#log canvas")
 	b.picture("static-page")
+
+	second := p.open(url)
+	second.shows("#log", "Yes")
+	b.close()
+	second.say("At noon")
+	equal(t, textsOf(bob, 4)[3], "At noon")
+
+	// After an eviction the page reloads itself, as a new member.
+	reloads := chromedp.Events(second.ctx, page.LoadEventFired)
+	Must(chromedp.Call(second.ctx, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: url, StorageTypes: "all"}))
+	bob.Say(post("Bob", "This cannot be stored"))
+	for _, err := range reloads {
+		Check(err)
+		break
+	}
+	second.shows("#empty", "Start a channel")
 }
 
 // BenchmarkWebLoad times the first message from the start of a page's load. The first round is cold: it compiles and joins.

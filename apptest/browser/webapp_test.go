@@ -2,6 +2,7 @@ package browser
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -99,6 +100,12 @@ func (l lossyListener) Accept() (net.Conn, error) {
 }
 
 func startSite(t testing.TB, origins ...string) *site {
+	s := newSite(t, origins...)
+	s.Start()
+	return s
+}
+
+func newSite(t testing.TB, origins ...string) *site {
 	s := &site{t: t, ann: Join(t, skein.NewInvite("web"))}
 	Check(s.ann.AttachFleet(Context(t), StartFleet(t, "").Pass))
 	tunnels := tunnel.NewServer(tunnel.Limits{AllowPrivate: func(to netip.AddrPort) bool { return to.Addr().IsLoopback() }, Origins: origins})
@@ -117,8 +124,12 @@ func startSite(t testing.TB, origins ...string) *site {
 	})
 	s.Server = httptest.NewUnstartedServer(mux)
 	s.Listener = lossyListener{s.Listener}
-	s.Config.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
-	s.Start()
+	s.Config.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		if secured, ok := c.(*tls.Conn); ok {
+			c = secured.NetConn()
+		}
+		return context.WithValue(ctx, connKey{}, c)
+	}
 	t.Cleanup(func() {
 		s.cut()
 		s.Close()
@@ -166,21 +177,22 @@ func (s *site) chatter() (stop func() int) {
 
 // profile is a Chromium of its own, whose storage is on disk and outlasts a kill.
 type profile struct {
-	t    testing.TB
-	dir  string
-	ctx  context.Context
-	kill func()
+	t       testing.TB
+	dir     string
+	options []chromedp.ExecAllocatorOption
+	ctx     context.Context
+	kill    func()
 }
 
-func newProfile(t testing.TB) *profile {
-	p := &profile{t: t, dir: t.TempDir()}
+func newProfile(t testing.TB, options ...chromedp.ExecAllocatorOption) *profile {
+	p := &profile{t: t, dir: t.TempDir(), options: append(browserOptions(), options...)}
 	p.launch()
 	t.Cleanup(func() { p.kill() })
 	return p
 }
 
 func (p *profile) launch() {
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(browserOptions(), chromedp.UserDataDir(p.dir), chromedp.ModifyCmdFunc(func(c *exec.Cmd) {
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(slices.Clip(p.options), chromedp.UserDataDir(p.dir), chromedp.ModifyCmdFunc(func(c *exec.Cmd) {
 		c.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	}))...)
 	p.ctx, _ = chromedp.NewContext(allocator)

@@ -1,8 +1,11 @@
 // Calls of the HTTP API, which go on by themselves when another tab takes the node over.
 
 import type { Connection } from "./connection.js";
-import { errorOf, hasCode } from "./errors.js";
+import { errorOf, hasCode, SkeinError } from "./errors.js";
 import type { Bytes, Pairs } from "./protocol.js";
+
+/** The pause before a retry, since a node that is repairing its disk may cut the same reply short again. */
+const RETRY_MS = 50;
 
 export interface Abortable {
   signal?: AbortSignal | undefined;
@@ -49,6 +52,7 @@ export async function persist<T>(step: () => Promise<T>): Promise<T> {
     } catch (error) {
       if (!hasCode(error, "interrupted")) throw error;
     }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
   }
 }
 
@@ -61,6 +65,7 @@ export class Api {
     if (key !== undefined) headers = [...headers, ["Idempotency-Key", `"${key.replace(/["\\]/g, "\\$&")}"`]];
     body ??= new TextEncoder().encode(json ? JSON.stringify(json) : "");
     const response = await this.connection.request({ method, path: `/v1${path}?${parameters}`, headers, body, filesToken }, signal);
+    if (response.headers.has("Location")) throw new SkeinError("not_found", `no such ID in ${path}`); // such as ".."
     if (!response.ok) throw errorOf(await jsonOf(response));
     return response;
   }
