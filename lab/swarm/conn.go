@@ -182,7 +182,7 @@ func (c *conn) collect() {
 
 // ReadFromUDPAddrPort implements skein.Conn.
 func (c *conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
-	p, err := c.next()
+	p, err := c.next(time.Hour)
 	if err != nil {
 		return 0, netip.AddrPort{}, err
 	}
@@ -191,15 +191,15 @@ func (c *conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	return copy(into, p.packet()), p.from, nil
 }
 
-// next waits for a packet to get through.
-func (c *conn) next() (*parcel, error) {
+// next waits for a packet to get through, and looks at the socket at least so often.
+func (c *conn) next(every time.Duration) (*parcel, error) {
 	for {
 		c.gate.pass()
 		p, wait, listen := c.arrived()
 		if p != nil {
 			return p, nil
 		}
-		if c.socket.Wait(wait, listen) != nil {
+		if c.socket.Wait(min(wait, every), listen) != nil {
 			return nil, net.ErrClosed
 		}
 	}
@@ -224,7 +224,9 @@ func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 	now := c.now()
 	if now >= c.lookAt {
 		c.collect()
-		c.lookAt = now.Add(c.link.Delay / 2)
+		if len(c.queue) < maxParcels { // otherwise more may wait in the socket
+			c.lookAt = now.Add(c.link.Delay / 2)
+		}
 	}
 	for len(c.queue) > 0 && c.queue[0].at <= now {
 		p := heap.Pop(&c.queue).(*parcel)
@@ -245,7 +247,7 @@ func (c *conn) arrived() (_ *parcel, wait time.Duration, listen bool) {
 		c.lookAt = mono.LongAgo
 		return nil, wait, true
 	}
-	return nil, min(wait, c.lookAt.Add(c.link.Delay/2).Sub(now)), false
+	return nil, min(wait, max(now, c.lookAt).Add(c.link.Delay/2).Sub(now)), false
 }
 
 // Waited tells the reader how long its last packet had waited, as a real socket does.

@@ -14,6 +14,8 @@ const (
 	portParcels = 4096
 	// portBatch is how many packets a keeper reads from a real socket in one system call.
 	portBatch = 64
+	// portGlance bounds a wait for packets. A keeper's socket can fill while its process is held up, and a full socket wakes nobody.
+	portGlance = 50 * time.Millisecond
 )
 
 // Split spreads the packets over ports by their sender, as the kernel does for a keeper's sockets. So a keeper has a front for each core here too.
@@ -25,7 +27,7 @@ func (c *conn) Split(count int) ([]udp.Port, error) {
 	}
 	go func() {
 		seed := maphash.MakeSeed()
-		for p, err := c.next(); err == nil; p, err = c.next() {
+		for p, err := c.next(portGlance); err == nil; p, err = c.next(portGlance) {
 			ports[maphash.Comparable(seed, p.from)%uint64(count)].put(p)
 		}
 		for _, port := range ports {
