@@ -94,3 +94,15 @@ The whole can be paid for only once, and is better spent after those changes, so
 
 The whole will need 30 keepers of 700 Mbit/s for the scenario's egress. So this seventh has four, which gives each about as many members as in the whole, and gives the busy channel one mirror.
 A keeper's machine has 6 cores, since its network's tunnel took about two in run 2.
+
+## Run 3, at c32397c5: a bug of the lab made three keepers deaf
+
+The run took 58 core-hours. [Its table](where-the-time-goes.md#before-the-changes-a-seventh) says where the time went. The outside faults were at 59, 149 and 249 s, and lasted as before.
+
+**Of 271.5 million pairs, 596 had not arrived at the deadline.** Nothing else was broken, and every push was made. The busy channel's wait was 236 ms at p50 and 2,236 at p99, and its line share 0.58.
+
+The last phase is not a fair measure. From 35 to 55 s into the last wake on, three of the four keepers read no packet for the rest of the run. The lab's socket holds 2,048 packets that are on their way. With a front for each core a keeper
+could now empty that queue between two looks at the real socket, and it then waited for the next packet. But the real socket was full, so no next packet came. A real keeper has no such queue. `TestANodeThatEmptiesItsFullQueueReadsItsSocketBeforeItWaits` guards the fix.
+
+So by accident this was a test of 57,000 phones that wake with three keepers in four dead. The phones gave each other nearly everything. The one living keeper answered 15,000 to 34,000 looks a second in vain, since a look needs two keepers,
+and it sent little to phones whose messages it had.
