@@ -20,8 +20,6 @@ import (
 const (
 	// catchUpEvery is the least time between two looks of a member of the mesh that is behind.
 	catchUpEvery = 3 * time.Second
-	// A keeper that is short of CPU counts as a lag of keepersLag.
-	keepersLag = 500 * time.Millisecond
 	// lateMemory bridges the moments in which a node that is short of CPU happens to read its packets in time.
 	lateMemory = 10 * time.Second
 	// From a lag of deafLag, sessions time out for no other reason.
@@ -67,13 +65,15 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 		c.deafUntil = now.Add(lateMemory)
 	}
 	v.SetLate(now < c.lateUntil)
-	if v.KeepersLag() && !v.Idle() { // links and a standing read would take what little CPU they have
-		lag = max(lag, keepersLag)
+	keepersLag := v.KeepersLag() && !v.Idle() // links would take what little CPU they have
+	short := lag > 0 || keepersLag || c.node.intake.Overworked(now)
+	jammed := behind && c.jammed(now)
+	strained := short && (behind || c.onVisit || c.fed) || jammed
+	if lasting := c.node.scheduler.LastingLag(); strained && (lasting > 0 || jammed || c.node.intake.Overworked(now)) {
+		c.strain.Slow(now, lasting)
 	}
-	short := lag > 0 || c.node.intake.Overworked(now)
-	strained := short && (behind || c.onVisit || c.fed) || behind && c.jammed(now)
 	if strained {
-		c.strain.Note(now, lag, c.node.rand)
+		c.strain.Note(now, c.node.rand)
 	} else if v.Streams() && v.Lag(now) >= prolongingLag {
 		c.strain.Prolong(now)
 	}

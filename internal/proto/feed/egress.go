@@ -24,7 +24,7 @@ const (
 	bundleCost = 8 << 10
 	// loadMemory is over about how long rates are measured.
 	loadMemory = time.Second
-	// A follower is admitted while the keeper's load stays under admitBelow of its budget, and a frugal one under frugalBelow.
+	// A follower is admitted while the keeper's followers stay under admitBelow of its budget, and a frugal one under frugalBelow.
 	admitBelow, frugalBelow = 0.75, 0.95
 	// The followers of a channel are not turned away for other channels' sake while they take under slightShare of the budget.
 	slightShare = 0.01
@@ -32,6 +32,8 @@ const (
 	shedAfter = 3 * time.Second
 	// A follower whose stream has ended keeps its place for at least half of placeLife, since it may only be asking again.
 	placeLife = 5 * time.Second
+	// A reader that is not admitted is still fed for graceTime while it joins the mesh, as long as a frugal one would be admitted.
+	graceTime = 3 * time.Second
 )
 
 // Egress is what the servers of one keeper share.
@@ -41,6 +43,9 @@ type Egress struct {
 	// backlogs meters the bytes for readers that are behind, and following is the bytes a second that all followers take.
 	backlogs  flow.Meter
 	following float64
+	// Followers get their chunks with that spacing until spacedUntil.
+	spacing     time.Duration
+	spacedUntil mono.Time
 }
 
 // Load returns how many bytes a second the keeper's readers take.
@@ -75,6 +80,9 @@ func (s *Server) Load(now mono.Time) float64 {
 	return s.backlogs.Rate(now, loadMemory) + s.following + s.Reserve()
 }
 
+// Following returns the part of the last Load that the followers take or have reserved.
+func (s *Server) Following() float64 { return s.following + s.Reserve() }
+
 // Reserve returns the part of the last Load that the followers do not take at present.
 func (s *Server) Reserve() float64 { return max(s.reserveFor(s.followers)-s.following, 0) }
 
@@ -89,9 +97,10 @@ func (s *Server) costOfFollower(now mono.Time) float64 {
 	return max(followerCost*s.growth.Rate(now, loadMemory), bundleCost*s.growths.Rate(now, beatMemory))
 }
 
-// affords reports whether the keeper's load stays under a share of its budget with one more follower.
+// affords reports whether the keeper's followers stay under a share of its budget with one more. Backlogs do not count: they
+// get what the followers leave, and helpers serve the rest for far less than a follower would cost the mesh.
 func (s *Server) affords(now mono.Time, share float64) bool {
-	taken, others := float64(s.followers+1)*s.costOfFollower(now), s.egress.Load(now)-s.following
+	taken, others := float64(s.followers+1)*s.costOfFollower(now), s.egress.following-s.following
 	if taken < slightShare*s.egress.Rate {
 		others = 0
 	}
@@ -161,6 +170,8 @@ type admission struct {
 	counted, guided, frugal bool
 	// admitted is true while it counts as a follower, and turnedAway once it has been told that it cannot be one.
 	admitted, turnedAway bool
+	// leaveAt, unless 0, is when the grace of a follower ends.
+	leaveAt mono.Time
 }
 
 // mayBeTurnedAway is false for a reader that has nowhere else to go, or would not understand.
@@ -169,6 +180,10 @@ func (st *stream) mayBeTurnedAway() bool { return st.guided && len(st.server.gui
 // charge counts a chunk, and decides on a standing read that has reached the end of the log.
 func (st *stream) charge(now mono.Time, bytes int) {
 	s := st.server
+	if st.admitted && st.leaveAt != 0 && now >= st.leaveAt {
+		st.turnAway()
+		return
+	}
 	if !st.counted || st.admitted {
 		return
 	}
@@ -182,8 +197,11 @@ func (st *stream) charge(now mono.Time, bytes int) {
 		limit = frugalBelow
 	}
 	if st.mayBeTurnedAway() && now >= s.places[st.request.From()] && !s.affords(now, limit) {
-		st.turnAway()
-		return
+		if !s.Busy() || !s.affords(now, frugalBelow) {
+			st.turnAway()
+			return
+		}
+		st.leaveAt, st.notes = now.Add(graceTime), append(st.notes, Note{Kind: NoteGrace})
 	}
 	st.admitted, s.followers = true, s.followers+1
 	st.keepPlace(now)
@@ -205,7 +223,7 @@ func (s *Server) keepPlaces(now mono.Time) {
 }
 
 func (st *stream) keepPlace(now mono.Time) {
-	if s := st.server; len(s.guide.Bytes) > 0 {
+	if s := st.server; len(s.guide.Bytes) > 0 && st.leaveAt == 0 {
 		if s.places == nil {
 			s.places = map[wire.Key]mono.Time{}
 		}

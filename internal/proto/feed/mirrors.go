@@ -25,7 +25,8 @@ const (
 	missedBeats = 2 * beatEvery
 	// Two keepers' guides may differ for a moment. So a reader moves to a better mirror at most every moveEvery.
 	moveEvery = time.Second
-	// A reader that has been turned away reads again after fullPause, so that it stays up to date while it links.
+	// A reader that has been turned away reads again after fullPause, so that it stays up to date while it links. If the fleet has
+	// room, it tries one other keeper at once.
 	fullPause = 300 * time.Millisecond
 )
 
@@ -36,6 +37,8 @@ type mirroring struct {
 	// moves is true if a better one is new. It does not leave its own for that before moveAt.
 	moves  bool
 	moveAt mono.Time
+	// leaveLateAt is when it may next leave one for being late, and turnedAt when one last turned it away.
+	leaveLateAt, turnedAt mono.Time
 	// eager is true if a mirror is to be read before any seat has named its heads.
 	eager bool
 	// misplaced, unless nil, is a read that began before the reader knew of mirrors.
@@ -152,13 +155,19 @@ func (r *Reader) watchMirror(now mono.Time) {
 	case d == nil:
 	case d.full:
 		r.closeRead()
-		d.holder.busy, r.followAt = false, now.Add(fullPause)
+		if d.holder.busy = false; !r.Roomy || now.Sub(r.turnedAt) < fullPause {
+			r.followAt = now.Add(fullPause)
+		}
+		r.turnedAt = now
 		if d.holder.mirror {
 			d.holder.restUntil = now.Add(shunFor)
 		}
 	case d == r.misplaced && !d.atEnd && d.atEndAt == 0:
 		r.closeRead()
 	case !d.holder.mirror:
+	case r.leavesLate(now, d):
+		r.leaveLateAt = now.Add(leaveLateEvery)
+		r.ShunMirror(now)
 	case r.failing(d.holder) || now >= r.failsAt(d):
 		r.ShunMirror(now)
 	}

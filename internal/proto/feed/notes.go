@@ -33,6 +33,10 @@ const (
 	// NoteBeat holds 1 if the server will send something at least every beatEvery from now on, and 0 once it stops that.
 	// So a follower of a busy channel can tell a dead server from a pause in the channel.
 	NoteBeat
+	// NoteLate holds 1 while the server is short of CPU, and 0 once that is over.
+	NoteLate
+	// NoteGrace says that a NoteFull will follow in a few seconds.
+	NoteGrace
 )
 
 // Note is the content of a frameNote.
@@ -57,10 +61,15 @@ type noting struct {
 	growths         flow.Meter
 	grownAt, beatAt mono.Time
 	beating         bool
+	// late is what the readers were last told in a NoteLate.
+	late bool
 }
 
 // Guide returns the last that was set.
 func (s *Server) Guide() Guide { return s.guide }
+
+// Busy reports whether the log of a channel with a guide grows several times a second.
+func (s *Server) Busy() bool { return s.beating || s.late }
 
 // SetGuide has the readers told of a guide, if it is new.
 func (s *Server) SetGuide(now mono.Time, guide Guide) {
@@ -94,13 +103,21 @@ func (s *Server) greeting() (notes []Note) {
 	if s.beating {
 		notes = append(notes, Note{NoteBeat, []byte{1}})
 	}
+	if s.late {
+		notes = append(notes, Note{NoteLate, []byte{1}})
+	}
 	return notes
 }
 
 // tickNotes plans a beat if one is due, and lets the notes leave that have waited.
 func (s *Server) tickNotes(now mono.Time) {
 	brisk := s.beating && now.Sub(s.grownAt) < beatMemory || s.growths.Count(now, beatMemory) >= briskGrowths
-	beats := brisk && len(s.guide.Bytes) > 0
+	brisk = brisk && len(s.guide.Bytes) > 0
+	if late := brisk && s.spacing(now) > 0; late != s.late {
+		s.late = late
+		s.Tell(now, Note{NoteLate, []byte{byte(flagIf(late, 1))}})
+	}
+	beats := brisk && !s.late
 	if beats != s.beating || beats && now.Sub(max(s.grownAt, s.beatAt)) >= beatEvery {
 		s.beating, s.beatAt = beats, now
 		s.Tell(now, Note{NoteBeat, []byte{byte(flagIf(beats, 1))}})
@@ -134,8 +151,12 @@ func (d *read) takeNote(now mono.Time, content []byte) {
 		return
 	}
 	note := Note{NoteKind(content[0]), content[1:]}
-	if note.Kind == NoteFull {
+	if note.Kind == NoteFull || note.Kind == NoteGrace && d.reader.Roomy {
 		d.full = true
+		d.reader.wake(now)
+	}
+	if note.Kind == NoteLate {
+		d.late = bytes.Equal(note.Body, []byte{1})
 		d.reader.wake(now)
 	}
 	if note.Kind == NoteBeat && d == d.reader.read {

@@ -16,6 +16,9 @@ const (
 	// rewind is how far back a reader of packed bundles moves its position when it finds a gap. That spares the server a walk,
 	// for which it would have to parse those bundles.
 	rewind = 256
+	// When a second seat has covered for the packer, holders have the two chains in different orders. So a follower that changes
+	// its holder moves its position back by shortRewind, and spares itself the gap.
+	shortRewind = 64
 	// maxOwn is how many of its own messages a reader looks past for those.
 	maxOwn = 512
 )

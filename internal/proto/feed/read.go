@@ -43,6 +43,8 @@ type read struct {
 	// flows is true once bytes have come, and full once the holder has turned the reader away. It last got to the end at atEndAt.
 	flows, full bool
 	atEndAt     mono.Time
+	// late is that of the last NoteLate.
+	late bool
 }
 
 func (d *read) isOpen() bool { return d == d.reader.read || d.slice != nil && d == d.slice.read }

@@ -83,6 +83,10 @@ type Reader struct {
 	Urgent bool
 	// Frugal is that of its requests.
 	Frugal bool
+	// Roomy is true while the fleet can afford more followers.
+	Roomy bool
+	// Switched is true until the first read, if the member has had its last bundles from another holder.
+	Switched bool
 	// Interval, unless 0, has a follower read all that is new at that interval. That takes full packets, no parity and few
 	// commits, and so far less CPU than a standing read does.
 	Interval time.Duration
@@ -360,7 +364,7 @@ func (r *Reader) open(now mono.Time, h *holder) {
 	q.Once = r.Interval > 0
 	d.atEnd = len(wanted) == 0 && !q.Once // it only follows, and nothing is known to be on its way
 	r.noteRequest(now, h, wanted)
-	r.read, r.last, r.silence = d, h, 0
+	r.read, r.last, r.silence, r.Switched = d, h, 0, false
 	r.call(now, d, &q)
 }
 
@@ -395,6 +399,11 @@ func (r *Reader) positionFor(h *holder, gaps []wire.ID) Request {
 	}
 	if missed && !descends && r.readsPacked() {
 		return r.position(rewind)
+	}
+	if r.Switched || h.mirror && r.last != nil && r.last != h {
+		if q := r.position(shortRewind); len(q.Recent) > 0 && r.readsPacked() && !missed {
+			return q
+		}
 	}
 	q := r.position(0)
 	if m.Holds(h.after) {

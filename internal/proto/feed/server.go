@@ -66,6 +66,8 @@ type stream struct {
 	// stands is true if it stays open there. Notes holds those that wait for the next chunk.
 	stands bool
 	notes  []Note
+	// suppliedAt is when the source last got a chunk.
+	suppliedAt mono.Time
 	admission
 }
 
@@ -179,6 +181,11 @@ func (st *stream) supply(now mono.Time) {
 	if !st.hungry {
 		return
 	}
+	if at := st.heldUntil(now); now < at {
+		s.due = min(s.due, at)
+		s.host.Touch()
+		return
+	}
 	var c chunk
 	if !st.turnedAway {
 		c = st.plan.fill(st.chunkSize)
@@ -201,6 +208,7 @@ func (st *stream) supply(now mono.Time) {
 		busy = s.busyAnswer(st.request, st.plan.next)
 	}
 	st.hungry, st.follows = false, st.plan.atEnd || st.follows && busy == nil
+	st.suppliedAt = now
 	st.source.add(now, c.finish(), st.plan.atEnd, busy)
 }
 

@@ -19,9 +19,9 @@ func TestTheSeatsOfAFollowedChannelHurryUnlessTheyAreLate(t *testing.T) {
 	}{
 		{hosted.Turn{First: true, Carries: true}, never, 40 * ms},
 		{hosted.Turn{First: true, Carries: true, Lag: 100 * ms}, never, 100 * ms},
-		{hosted.Turn{Seat: 1}, 0, 250 * ms},
-		{hosted.Turn{Seat: 2}, 0, 500 * ms},
-		{hosted.Turn{Seat: 1, Lag: 100 * ms}, never, 1050 * ms},
+		{hosted.Turn{Seat: 1}, 0, 140 * ms},
+		{hosted.Turn{Seat: 2}, 0, 280 * ms},
+		{hosted.Turn{Seat: 1, Lag: 100 * ms}, never, 1000 * ms},
 	} {
 		k := &keeper{Member: holdingstest.New(t), Packer: hosted.Packer{Followed: true, Brisk: true}}
 		k.Add(0, []*wire.Bundle{k.Write()})

@@ -35,11 +35,15 @@ const (
 	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
 	// second seat after it waits for twice as long.
 	passedBy, idleFor = time.Second, 2 * time.Second
-	// Followers have no crew that would cover for a dead packer, and a fleet with room can afford a message that is packed twice.
-	briskIdleFor = 250 * time.Millisecond
-	// A brisk packer gathers deposits for briskWait. The other seats forward theirs every briskStep, since a follower often has a
-	// session only with the seat that it watches, and a handshake with the packer would take longer.
-	briskWait, briskStep = 40 * time.Millisecond, 10 * time.Millisecond
+	// Followers have no crew that would cover for a packer that is dead or stalls. So the next seat does, once a bundle is overdue by coverAfter.
+	coverAfter = 100 * time.Millisecond
+	// It then packs at the usual pace for up to coverFor, by when it knows whether that seat is gone.
+	coverFor = time.Second
+	// A brisk packer gathers deposits for briskWait.
+	briskWait = 40 * time.Millisecond
+	// A follower often has a session only with the seat that it watches, and a handshake with the packer would take longer than
+	// a detour. So the other seats forward its deposits after forwardStep.
+	forwardStep = 10 * time.Millisecond
 	// When an earlier seat comes back, visitors take up to handOver to call it again.
 	handOver = 15 * time.Second
 	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
@@ -58,8 +62,8 @@ type Publisher interface {
 
 // Packer holds the deposits that a keeper is to pack, since the channel has no crew or that is slow. Its zero value holds none.
 type Packer struct {
-	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back.
-	// Brisk is true if the fleet also has room. Bundles then come sooner, and the other seats forward all and soon cover for the packer.
+	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back, and
+	// the other seats forward all and soon cover for it. Brisk is true if the fleet also has room. Bundles then come sooner.
 	Followed, Brisk bool
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit
@@ -76,6 +80,9 @@ type Packer struct {
 	leadsFrom mono.Time
 	// Until handsOverUntil it forwards all deposits that it does not pack.
 	handsOverUntil mono.Time
+	// coversFrom, unless 0, is when it began to cover for an earlier seat. No other node has packed since.
+	coversFrom mono.Time
+	lacks      bool
 }
 
 type deposit struct {
@@ -141,8 +148,8 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
 		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
 	}
-	if p.Brisk {
-		p.packAt = min(p.packAt, now.Add(briskStep))
+	if p.Followed {
+		p.packAt = min(p.packAt, now.Add(forwardStep))
 	}
 	unshared := visit.GoesToOne(messages)
 	for _, b := range messages {
@@ -168,24 +175,21 @@ func (p *Packer) Waits() bool { return len(p.unpacked) > 0 }
 
 // Tick publishes as many as one bundle holds, once the oldest is due. It returns those that are to be forwarded to the packer.
 func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*wire.Bundle) {
-	wait := min(max(leastPackWait, turn.Trip/2), longestPackWait)
-	if turn.Carries && !p.Followed {
-		wait = longestPackWait
-	}
-	if p.hurries(turn) {
-		wait = briskWait
-	}
+	wait := p.gathersFor(turn)
 	if p.packAt = now.Add(wait / 4); turn.Syncing {
 		return nil
 	}
 	p.drop(func(d deposit) bool {
 		logged := channel.Logged(d.ID)
 		if logged {
-			p.othersAt, p.othersUpTo = now, max(p.othersUpTo, d.at)
+			p.othersAt, p.othersUpTo, p.coversFrom = now, max(p.othersUpTo, d.at), 0
 		}
 		return logged
 	})
 	messages, taken := p.gather(now, turn, wait, channel)
+	if len(messages) > 0 && p.hurries(turn) && !p.covers(now) {
+		p.coversFrom = now
+	}
 	if len(messages) > 0 && !channel.Pack(messages) {
 		p.unpacked, p.ids = nil, nil
 	}
@@ -200,20 +204,42 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 	return p.takePassedBy(now, turn)
 }
 
+// gathersFor returns how long the oldest deposit waits for others to share its bundle.
+func (p *Packer) gathersFor(turn Turn) time.Duration {
+	switch {
+	case p.hurries(turn) && p.Brisk:
+		return briskWait
+	case p.hurries(turn):
+		return leastPackWait
+	case turn.Carries && !p.Followed:
+		return longestPackWait
+	}
+	return min(max(leastPackWait, turn.Trip/2), longestPackWait)
+}
+
 // hurries is false for a keeper that is late, since all of that costs CPU.
-func (p *Packer) hurries(turn Turn) bool { return p.Brisk && turn.Lag == 0 }
+func (p *Packer) hurries(turn Turn) bool { return p.Followed && turn.Lag == 0 }
+
+// Lacks reports whether a deposit that was due at the last Tick cites something that is neither in the log nor about to be packed.
+func (p *Packer) Lacks() bool { return p.lacks }
 
 // gather returns the messages of the next bundle, and their IDs. It returns none until the oldest has waited so long.
 func (p *Packer) gather(now mono.Time, turn Turn, wait time.Duration, channel Publisher) (messages []*wire.Bundle, taken map[wire.ID]bool) {
 	taken = map[wire.ID]bool{}
 	named, bytes := map[wire.ID]bool{}, 0 // most messages cite the same heads
 	unmet := func(id wire.ID) bool { return !named[id] && !channel.Logged(id) }
+	absent := func(id wire.ID) bool { return unmet(id) && !p.ids[id] }
+	p.lacks = false
 	for _, d := range p.unpacked {
 		full := bytes+len(d.Raw) > wire.MaxText/2 || len(named)+1+len(d.Cites) > wire.MaxMessages
-		if full || len(messages) == 0 && !d.forwarded && now.Sub(d.at) < wait {
+		if full || len(messages) == 0 && (!d.forwarded || p.Followed) && now.Sub(d.at) < wait {
 			break
 		}
-		if !p.isOwn(now, turn, d) || slices.ContainsFunc(d.Cites, unmet) {
+		if !p.isOwn(now, turn, d) {
+			continue
+		}
+		if slices.ContainsFunc(d.Cites, unmet) {
+			p.lacks = p.lacks || slices.ContainsFunc(d.Cites, absent)
 			continue
 		}
 		for _, id := range d.Cites {
@@ -256,11 +282,15 @@ func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 		return true
 	}
 	wait := idleFor
-	if p.Brisk {
-		wait = briskIdleFor
+	if p.Followed {
+		wait = p.gathersFor(turn) + coverAfter
 	}
 	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(wait)
-	return idle || (d.forwarded || turn.First) && p.passed(turn, d)
+	return idle || p.covers(now) && !turn.Behind || (d.forwarded || turn.First) && p.passed(turn, d)
+}
+
+func (p *Packer) covers(now mono.Time) bool {
+	return p.coversFrom != 0 && now.Sub(p.coversFrom) < coverFor
 }
 
 func (p *Packer) drop(goes func(deposit) bool) {

@@ -24,6 +24,8 @@ type following struct {
 	reader *feed.Reader // nil while it follows nobody
 	// The present stream's first bytes came at flowingAt, or 0. The source has answered a report that was sent at checkedAt.
 	flowingAt, checkedAt mono.Time
+	// bytesAt is when its last bytes came.
+	bytesAt mono.Time
 	// held, unless nil, takes the batch that waits for such an answer.
 	held func()
 	// gaps holds the parents that a change of seats has made it pass.
@@ -40,6 +42,7 @@ func (m *mirror) follow(now mono.Time) {
 			Self: config.Self, Member: follower{m.window, m}, Sessions: config.Calls, Intake: config.Intake, Call: m.callToRead,
 			Denied: func(wire.ID) bool { return false }, Wake: m.wake, Note: m.passOn,
 		})
+		m.reader.Switched = m.filled
 		m.reader.Follow(now, m.seats[m.source].Keeper)
 	}
 	if take := m.held; take != nil && m.checked() {
@@ -78,6 +81,7 @@ func (s *watchedSink) Write(now mono.Time, p []byte) {
 	if !s.flows {
 		s.flows, s.mirror.flowingAt = true, now
 	}
+	s.mirror.bytesAt = now
 	s.Sink.Write(now, p)
 }
 

@@ -40,6 +40,8 @@ type load struct {
 	channel, all, budget float64
 	// followers counts the channel's standing reads.
 	followers int
+	// following is the part of channel that they take or have reserved.
+	following float64
 }
 
 // report tells a seat how a mirror is doing.
@@ -65,7 +67,7 @@ func readMark(r *wire.Reader) mark { return mark{r.Uint64(), r.Uvarint()} }
 
 func (q report) append() []byte {
 	b := append(append([]byte{seat.KindMirror, kindReport}, q.channel[:]...), flag(q.started), flag(q.ready))
-	for _, n := range []float64{q.load.channel, q.all, q.budget, float64(q.followers)} {
+	for _, n := range []float64{q.load.channel, q.all, q.budget, float64(q.followers), q.following} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	b = binary.AppendUvarint(q.heard.append(b), uint64(len(q.asked)))
@@ -78,7 +80,7 @@ func (q report) append() []byte {
 func readReport(r *wire.Reader) (q report) {
 	r.Fill(q.channel[:])
 	q.started, q.ready = r.Byte() == 1, r.Byte() == 1
-	q.load = load{float64(r.Uvarint()), float64(r.Uvarint()), float64(r.Uvarint()), r.Count(math.MaxInt32)}
+	q.load = load{float64(r.Uvarint()), float64(r.Uvarint()), float64(r.Uvarint()), r.Count(math.MaxInt32), float64(r.Uvarint())}
 	q.heard, q.asked = readMark(r), make([]wire.Key, r.Count(maxAsked))
 	for i := range q.asked {
 		r.Fill(q.asked[i][:])

@@ -23,7 +23,9 @@ const (
 	// reportEvery is the pause between two reports to a seat. One that has not answered for quietAfter is not followed.
 	reportEvery, quietAfter = 200 * time.Millisecond, 700 * time.Millisecond
 	// Nor is one whose answer takes answerSlack longer than its last, as long as another answers.
-	answerSlack = 150 * time.Millisecond
+	answerSlack = 70 * time.Millisecond
+	// In a busy channel a mirror reports as soon as the source's stream has paused for longPause, to find out whether that has died.
+	longPause = 70 * time.Millisecond
 	// A mirror serves for lease after it has sent a report that its source has answered.
 	lease = 2 * time.Second
 	// A mirror that no seat has wanted for leaveAfter has all seats take it off their guides. It ends after lingerFor, when its readers have moved on.
@@ -162,7 +164,10 @@ func (m *mirror) listHolds() bool {
 func (m *mirror) chooseSource(now mono.Time) int {
 	alive := func(seat int) bool { return seat >= 0 && m.seats[seat].answers(now) }
 	best := func(seat int) bool { return alive(seat) && m.seats[seat].first == m.filled }
-	turn := int(m.service.config.Self[0])
+	turn := 0 // the next seat is the one that covers for the packer
+	if !m.filled {
+		turn = int(m.service.config.Self[0])
+	}
 	for _, suits := range []func(int) bool{best, alive} {
 		if suits(m.source) {
 			return m.source
@@ -193,6 +198,9 @@ func (m *mirror) report(sentAt mono.Time, seat int) {
 	}
 	if seat == m.source {
 		q.asked = m.strangers()
+	}
+	if seat == m.source && m.server != nil && m.server.Busy() && c.sentAt < m.bytesAt.Add(longPause) {
+		c.reportAt = min(c.sentAt.Add(c.trip+reportEvery), m.bytesAt.Add(longPause))
 	}
 	if pressing := seat == m.source && (len(q.asked) > 0 || m.held != nil); sentAt < c.reportAt && !pressing {
 		m.wake(c.reportAt)

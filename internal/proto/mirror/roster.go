@@ -24,7 +24,7 @@ const (
 	// Mirrors are added until the channel takes at most addAbove of what its servers can give it. A mirror is dropped once the
 	// recent peak would take under dropBelow of the rest. That peak fades with peakMemory.
 	addAbove, dropBelow, peakMemory = 0.4, 0.2, 30 * time.Second
-	// The fleet has room for followers while the channel takes under roomBelow of what all its keepers could give it.
+	// The fleet has room for followers while the channel's take under roomBelow of what all its keepers could give it.
 	roomBelow = 0.6
 	// A mirror that has not reported for silentAfter is replaced. A keeper that was silent or has declined is left alone for restFor.
 	silentAfter, restFor = 1500 * time.Millisecond, 10 * time.Second
@@ -99,7 +99,8 @@ func (l load) spare() float64 { return max(l.budget-(l.all-l.channel), l.budget*
 func (s *Service) loadOf(now mono.Time, reads *feed.Server) load {
 	l := load{all: s.config.Egress.Load(now), budget: s.config.Egress.Rate}
 	if reads != nil {
-		l.channel, l.followers = reads.Load(now), reads.Followers()
+		l.channel = reads.Load(now)
+		l.followers, l.following = reads.Followers(), reads.Following()
 		l.all += reads.Reserve()
 	}
 	return l
@@ -148,9 +149,10 @@ func (r *roster) review(now mono.Time) bool {
 	// A seat does not know its siblings' load, but readers spread evenly.
 	own := s.loadOf(now, origin.Reads())
 	demand, seats, followers := fleet.Seats*own.channel, fleet.Seats*own.spare(), fleet.Seats*own.followers
+	following := fleet.Seats * own.following
 	for _, k := range r.order {
 		if p := r.posts[k.Key]; p != nil {
-			demand, followers = demand+p.channel, followers+p.followers
+			demand, followers, following = demand+p.channel, followers+p.followers, following+p.following
 		}
 	}
 	r.peak, r.peakAt = max(demand, r.peak*math.Exp(-float64(now.Sub(r.peakAt))/float64(peakMemory))), now
@@ -166,7 +168,7 @@ func (r *roster) review(now mono.Time) bool {
 			reserve += own.budget
 		}
 	}
-	r.guide = origin.Guide(now, r.makeGuide(now, origin, demand < roomBelow*(supply+reserve)), followers)
+	r.guide = origin.Guide(now, r.makeGuide(now, origin, following < roomBelow*(supply+reserve)), followers)
 	return len(r.posts) > 0 || s.deservesRoster(now, origin)
 }
 

@@ -43,3 +43,24 @@ func TestLateTimersShowALagOnlyIfTheyComeInARow(t *testing.T) {
 		t.Errorf("two late timers in a row make a lag of %v", s.Lag())
 	}
 }
+
+func TestALagLastsOnlyAfterASpellOrARelapse(t *testing.T) {
+	s, now := New(false), mono.Time(time.Minute)
+	spell := func(after, length time.Duration) time.Duration {
+		now = now.Add(after)
+		for end := now.Add(length); now < end; now = now.Add(lagGap) {
+			s.Flush(now)
+			s.Waited(now, 200*time.Millisecond)
+		}
+		return s.LastingLag()
+	}
+	if first, second := spell(0, lastingAfter/2), spell(time.Second, lastingAfter/2); first+second != 0 || s.Lag() == 0 {
+		t.Errorf("two short spells make lasting lags of %v and %v, and a lag of %v", first, second, s.Lag())
+	}
+	if long, relapse := spell(time.Minute, 2*lastingAfter), spell(2*lagMemory, 2*lagGap); long == 0 || relapse == 0 {
+		t.Errorf("a long spell makes a lasting lag of %v, and a relapse one of %v", long, relapse)
+	}
+	if later := spell(time.Minute, lastingAfter/2); later != 0 {
+		t.Errorf("a short spell long after those makes a lasting lag of %v", later)
+	}
+}

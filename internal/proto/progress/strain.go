@@ -18,17 +18,24 @@ const lagMemory, intervalLags, shortestInterval, longestInterval = 4 * time.Seco
 type Strain struct {
 	until mono.Time
 	hold  time.Duration
-	// The member last lagged by lag at notedAt.
+	// notedAt is when it last could not keep up.
 	notedAt mono.Time
-	lag     time.Duration
+	// It reads the feed at that interval until slowUntil.
+	interval  time.Duration
+	slowUntil mono.Time
 }
 
 // Note says that the member cannot keep up just now.
-func (s *Strain) Note(now mono.Time, lag time.Duration, random *rand.Rand) {
+func (s *Strain) Note(now mono.Time, random *rand.Rand) {
 	if !s.Holds(now) {
 		s.hold = shortestStrain + time.Duration(random.Int64N(int64(shortestStrain))) // so that a crowd does not return at once
 	}
-	s.notedAt, s.lag, s.until = now, lag, now.Add(s.hold)
+	s.notedAt, s.until = now, now.Add(s.hold)
+}
+
+// Slow says that the member cannot even afford to follow each bundle. It is late by lag, which may be 0.
+func (s *Strain) Slow(now mono.Time, lag time.Duration) {
+	s.interval, s.slowUntil = min(max(shortestInterval, intervalLags*lag), longestInterval), now.Add(lagMemory)
 }
 
 // Prolong says that the member has yet to catch up. That keeps a strain from ending, for up to longestStrain after its cause.
@@ -40,10 +47,10 @@ func (s *Strain) Prolong(now mono.Time) {
 
 // Interval returns at what interval the member is to read the feed, or 0 if it is to follow each bundle.
 func (s *Strain) Interval(now mono.Time) time.Duration {
-	if s.until == 0 || now.Sub(s.notedAt) >= lagMemory {
+	if now >= s.slowUntil {
 		return 0
 	}
-	return min(max(shortestInterval, intervalLags*s.lag), longestInterval)
+	return s.interval
 }
 
 // Holds reports whether the member is to stay with the feed.

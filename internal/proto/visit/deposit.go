@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
 )
 
 // A deposit asks all three keepers for a receipt for one message, and brings each what it lacks for that.
@@ -23,6 +25,8 @@ const (
 	firstAncestors, ancestorGrowth = 3, 8
 	// maxListed is how many of the bundles above a keeper's log one deposit holds.
 	maxListed = 1024
+	// Up to maxAhead calls go ahead of their deposit, with messages from the first aheadBytes of those that are not kept.
+	maxAhead, aheadBytes = 8, 8 << 10
 )
 
 // Depositor is a member as its deposits see it.
@@ -52,6 +56,9 @@ type deposit struct {
 	records records
 	// furtherAt is when it last got further.
 	furtherAt mono.Time
+	// ahead holds the calls that bring the packer later messages, up to the one with the ID aheadTo.
+	ahead   []*session.Call
+	aheadTo wire.ID
 }
 
 // share is one keeper's part in a deposit.
@@ -73,6 +80,9 @@ func (d *deposit) given(seat int) bool { return d.shares[seat].given() }
 func (v *Visitor) stopDepositing() {
 	if v.deposit != nil {
 		v.deposit.cancel(v.Sessions)
+		for _, call := range v.deposit.ahead {
+			v.Sessions.Cancel(call)
+		}
 		v.deposit = nil
 	}
 }
@@ -115,6 +125,24 @@ func (v *Visitor) tickDeposit(now mono.Time) {
 		}
 	}
 	v.pursue(now, v.deposit)
+	v.sendAhead(now, v.deposit)
+}
+
+// sendAhead gives the packer of a busy channel the short messages that were saved after a deposit began. They would otherwise wait
+// for its receipts. Their own deposit follows as usual, so the answer is ignored.
+func (v *Visitor) sendAhead(now mono.Time, d *deposit) {
+	if !v.streams || d.spreading || d.surplus || d.stuck || len(d.ahead) == maxAhead || v.uploads.small > 0 || v.KeepersLag() {
+		return
+	}
+	messages, _ := v.member.Unkept(aheadBytes)
+	sent := cmp.Or(d.aheadTo, d.last().ID)
+	at := slices.IndexFunc(messages, func(b *wire.Bundle) bool { return b.ID == sent })
+	seat := slices.IndexFunc(v.keepers[:], func(k fleet.Keeper) bool { return !v.Sessions.Failing(session.Server(k)) })
+	if later := messages[at+1:]; at >= 0 && seat >= 0 && len(later) > 0 && !GoesToOne(later) {
+		call := ForwardCall(v.Secret, v.Self, v.keepers[seat], later)
+		d.ahead, d.aheadTo = append(d.ahead, call), later[len(later)-1].ID
+		v.Sessions.Call(now, call)
+	}
 }
 
 // pursue asks the keepers whose turn has come.

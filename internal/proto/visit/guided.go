@@ -79,6 +79,7 @@ func (v *Visitor) useGuide(now mono.Time, guide *Guide) {
 		v.Follower.Guided(now, guide)
 	}
 	v.reader.Frugal = guide != nil && v.Follower != nil && v.Follower.Frugal()
+	v.reader.Roomy = guide != nil && guide.Room
 	v.useMirrors(now)
 }
 
@@ -111,12 +112,13 @@ func (v *Visitor) takeNote(now mono.Time, note feed.Note) {
 		if v.Follower != nil {
 			v.Follower.Overhear(now, note.Body)
 		}
-	case feed.NoteFull:
+	case feed.NoteFull, feed.NoteGrace:
 		if now.Sub(v.turnedAt) > turnMemory {
 			v.turns = 0
 		}
 		v.turns, v.turnedAt = v.turns+1, now
-		v.turnedAway = v.turnedAway || v.turns >= manyTurns || v.turns >= fewTurns && (v.guide == nil || !v.guide.Room)
+		noRoom := v.guide == nil || !v.guide.Room
+		v.turnedAway = v.turnedAway || v.turns >= manyTurns || noRoom && (v.turns >= fewTurns || note.Kind == feed.NoteGrace)
 	}
 }
 
@@ -132,6 +134,12 @@ func (v *Visitor) noteRefusal(now mono.Time, by fleet.Keeper, why feed.Refusal) 
 // Follows reports whether the keepers feed the member for as long as it is awake, so that it needs no links.
 func (v *Visitor) Follows() bool {
 	return v.told && v.HasFollowers() && !v.turnedAway && !v.inCore()
+}
+
+// FollowsInCore reports whether the member is to follow though it has links. Those of the core are only for a time when the keepers
+// are full or gone. They are slower than the feed, above all at the start of a stream and while neighbours fall asleep.
+func (v *Visitor) FollowsInCore() bool {
+	return v.told && v.HasFollowers() && !v.turnedAway && v.inCore()
 }
 
 // inCore reports whether the guide draws this member for the mesh. It draws no frugal one.
