@@ -78,6 +78,20 @@ func TestWaiverHasNoEffectUntilItIsOnDisk(t *testing.T) {
 	}
 }
 
+func TestNoWaiverMakesAGapOfWhatTheLogHolds(t *testing.T) {
+	for _, reason := range []past.Reason{Automatic, Declined, Unspread, SkippedAhead, Previewed} {
+		d, arrived, lacking := memdisk.New(), written(2, 0, 1), wire.ID{Height: 3}
+		s := open(t, d, 1)
+		must(t, s.Append(arrived))
+		s.Waive(Waiver{Gaps: []wire.ID{arrived.ID, lacking}, Reason: reason})
+		must(t, s.Flush())
+		restarted := open(t, d.Clone(), 2) // before the waiver has taken effect
+		if reported, stored := s.ApplyWaiver(), restarted.Gaps(); !slices.Equal(reported, []wire.ID{lacking}) || !slices.Equal(stored, reported) {
+			t.Errorf("with reason %d it reports the gaps %v, and has stored %v", reason, reported, stored)
+		}
+	}
+}
+
 func TestGapsOutlastABadSectorInEitherCopy(t *testing.T) {
 	d, gaps := memdisk.New(), []wire.ID{{Height: 3}}
 	s := open(t, d, 1)
