@@ -62,6 +62,8 @@ type previewer struct {
 	skipBehind int
 	// skipped holds the channels in which it has called SkipToNow.
 	skipped map[wire.ChannelID]bool
+	// shown holds, in order, what it has previewed since each channel was last opened.
+	shown map[*engine.Channel][]plan.Seq
 	// cuedFor is the time of the last send before which it may have previewed.
 	cuedFor mono.Time
 }
@@ -69,6 +71,8 @@ type previewer struct {
 // previewRecord is what an app remembers of one channel's previews. It is set back with the app.
 type previewRecord struct {
 	previewed []plan.Seq
+	// beforeSkip holds those that its log lacked at a skip, and must still get.
+	beforeSkip []plan.Seq
 	// first and last bound its last page.
 	first, last store.Position
 }
@@ -79,7 +83,7 @@ func newPreviewer(m *member, c Previewing) *previewer {
 		return nil
 	}
 	s := m.run.scenario
-	p := &previewer{m: m, rng: rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'p')), skipped: map[wire.ChannelID]bool{}}
+	p := &previewer{m: m, rng: rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'p')), skipped: map[wire.ChannelID]bool{}, shown: map[*engine.Channel][]plan.Seq{}}
 	if p.skips = p.rng.Float64() < c.Skips; p.skips && p.rng.IntN(2) == 0 {
 		p.skipBehind = c.SkipBehind
 	}
@@ -205,6 +209,7 @@ func (p *previewer) got(s *seat, asked *preview.Request, page *preview.Reply, ca
 			m.reach("a preview was ahead of the log")
 		}
 		m.recorder.Previewed(m.clock, s.index, seq)
+		p.shown[s.channel] = append(p.shown[s.channel], seq)
 		posts[e.Message.Post()], ids, s.previewed = true, append(ids, e.Message.ID), append(s.previewed, seq)
 	}
 	if len(ids) == 0 {
@@ -232,17 +237,20 @@ func (s *seat) checkPageOrder(ids []wire.ID) error {
 	return nil
 }
 
-// checkKept looks at the keepers' disks. It is for runs in which no keeper can have lost or trimmed a message meanwhile.
-func (f *keeperFleet) checkKept(s *seat, ids []wire.ID) error {
-	mayLose := func(fault scenario.Fault) bool {
-		return fault.Who == scenario.Keepers && (fault.Kind == scenario.Wipe || fault.Kind == scenario.Rollback)
-	}
-	if r := f.run; r.chaos.FleetChanges > 0 || r.scenario.Sleep.Brief || slices.ContainsFunc(r.scenario.Faults, mayLose) {
-		return nil
-	}
+// noteHad takes the messages that have entered a keeper's log on disk, in a run with previews.
+func (r *keptRoom) noteHad(keeper int, ids []wire.ID) {
 	for _, id := range ids {
-		if len(f.holders(s.id, id, true)) < fleet.Quorum && len(f.holders(s.id, id, false)) < fleet.Quorum {
-			return fmt.Errorf("has %v, which is not kept", id)
+		if !slices.Contains(r.hadBy[id], keeper) {
+			r.hadBy[id] = append(r.hadBy[id], keeper)
+		}
+	}
+}
+
+// checkKept demands that two keepers have had each message on disk. A disk may be lost or trimmed while the page is on its way.
+func (f *keeperFleet) checkKept(s *seat, ids []wire.ID) error {
+	for _, id := range ids {
+		if had := f.rooms[s.id].hadBy[id]; len(had) < fleet.Quorum {
+			return fmt.Errorf("has %v, which is not kept: the keepers %v have had it", id, had)
 		}
 	}
 	return nil
@@ -283,7 +291,8 @@ func (m *member) checkFollowsPreviews(s *seat, sent sending) {
 }
 
 // noteSkip follows the app's being told of a gap, and reports whether that is one which it has asked for. The app is then owed
-// nothing that the gap stands for, except its own messages, just as if it had joined from now.
+// nothing that the gap stands for, except its own messages and the last that it has previewed since its node started.
+// Those may come late, so they are waived with the rest, and owed again as a refill.
 func (m *member) noteSkip(s *seat, id wire.ID) bool {
 	if m.chaos == nil || m.chaos.previewer == nil || !s.channel.SkippedOver(id) {
 		return false
@@ -292,6 +301,12 @@ func (m *member) noteSkip(s *seat, id wire.ID) bool {
 		return false
 	}
 	m.reach("an app skipped ahead")
+	shown := m.chaos.previewer.shown[s.channel]
+	for _, seq := range shown[max(0, len(shown)-preview.MaxShown):] {
+		if !s.read.has(int(seq)) && !s.notOwed.has(int(seq)) && !slices.Contains(s.beforeSkip, seq) {
+			s.beforeSkip = append(s.beforeSkip, seq)
+		}
+	}
 	walked, read := new(bitset), s.read.clone()
 	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
 		waive(slices.DeleteFunc(s.lineage.ancestors(id, walked), func(seq plan.Seq) bool { return read.has(int(seq)) }), judge.Before)

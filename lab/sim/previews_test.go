@@ -1,9 +1,21 @@
 package sim
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+)
 
 func TestDrawnSeedsWithPreviews(t *testing.T) {
 	trySeeds(t, Drawing{Size: 1, Keepers: true, Previews: true, MockCiphers: true}, 80_001, *seeds/6)
+}
+
+func TestAPreviewIsKeptThoughItsKeepersLoseTheirDisksMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int64{95000094, 95000108, 95000135} {
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			trySeed(t, Drawing{Size: 1, Keepers: true, Previews: true, MockCiphers: true}, seed)
+		})
+	}
 }
 
 func TestASkippersOwnMessageEntersItsLogBeforeItsAnswers(t *testing.T) {

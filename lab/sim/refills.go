@@ -70,12 +70,17 @@ func (m *member) refillable(s *seat) (seqs []plan.Seq) {
 			seqs = append(seqs, under...)
 		}
 	}
+	for _, seq := range s.beforeSkip {
+		if id := s.lineage.bySeq[seq]; !s.read.has(int(seq)) && !m.holds(s.id, id) && m.hasSource(s, id) {
+			lacking, seqs = append(lacking, seq), append(seqs, seq)
+		}
+	}
 	limit := s.channel.Settings().RetainBytes
 	if limit > 0 && s.channel.DiskBytes()+int64(len(lacking))*refillEntryBytes+refillReserve > limit/2 {
 		return nil
 	}
 	slices.Sort(seqs)
-	return seqs
+	return slices.Compact(seqs)
 }
 
 // hasSource reports whether one of a member's neighbours holds id, or enough keepers that any two include a holder.
