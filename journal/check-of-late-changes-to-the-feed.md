@@ -55,4 +55,4 @@ With one folder, two files and two spellings, one download returned nil, and the
 ## What followed
 
 The downloads are fixed. The shorter search was taken out, with the test of its speed ([patch](patches/shorter-repeated-search.patch)), since a margin for one slow seed is not worth more wrong give-ups.
-So seed 50084 again depends on timing: before that change it passed 7 of 8 perturbed timings. The rarer fault that was there before stays open.
+So seed 50084 again depends on timing: before that change it passed 7 of 8 perturbed timings. The rarer fault that was there before is [fixed too](bugs/brief-wakers-miss-a-far-holder.md).

@@ -14,8 +14,10 @@ const (
 	OwedGaps Features = 1 << 3
 	// Ceilings is for a leaver that compares its whole disk budget with its heir's.
 	Ceilings Features = 1 << 4
+	// Sweeps is for a node that passes on and answers a question to all connected members.
+	Sweeps Features = 1 << 5
 	// Known holds all the features of this build.
-	Known = DatedCuts | OwedGaps | Ceilings
+	Known = DatedCuts | OwedGaps | Ceilings | Sweeps
 )
 
 // Dialect is what a node can speak, or what both ends of a link can.

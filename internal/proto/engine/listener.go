@@ -101,7 +101,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 				c.owned.Receive(from, kind, body)
 				c.receiveFleet(from, kind, body)
 				c.nudges.Receive(c.now(), peer, kind, c.visitor)
-				c.history.ReceiveSized(c.now(), kind, body)
+				c.history.ReceiveSized(c.now(), kind, peer, body)
 				c.node.addition().Frame(from, kind, body)
 			}
 			continue

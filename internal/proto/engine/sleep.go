@@ -117,7 +117,15 @@ func (c *Channel) lostTouch(now mono.Time) {
 // Thawed says that the process has been frozen, so that every channel has to compare with its neighbours again.
 func (n *Node) Thawed(now mono.Time) {
 	n.pausedUntil = now
-	n.tellMesh(now, n.lostTouch)
+	n.tellMesh(now, n.thawed)
+}
+
+// thawed is lostTouch after a time in which the node did not run.
+func (n *Node) thawed(now mono.Time) {
+	n.lostTouch(now)
+	for _, c := range n.channels {
+		c.history.Thawed(now)
+	}
 }
 
 // NoticeSleep looks for a pause since the last input, and reports whether the whole machine has slept. A driver calls
@@ -128,7 +136,7 @@ func (n *Node) Thawed(now mono.Time) {
 func (n *Node) NoticeSleep(now mono.Time) bool {
 	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
 		n.pausedUntil = now
-		n.lostTouch(now)
+		n.thawed(now)
 		n.thawKeeper(now, 0)
 	}
 	before := n.started
@@ -138,7 +146,7 @@ func (n *Node) NoticeSleep(now mono.Time) bool {
 		return false
 	}
 	n.tellMesh(now, func(now mono.Time) {
-		n.lostTouch(now)
+		n.thawed(now)
 		if n.thawKeeper(now, slept); slept > mesh.LongPause {
 			n.mesh.Returned(now, min(slept, introducer.Refresh))
 		} else {

@@ -170,7 +170,7 @@ func (p *play) deliver(from *actor, f pacetest.Frame) {
 	case to.stubborn && kind == frame.KindSearch:
 		to.out.Send(p.now, back, f.Terms, frame.Search{ID: frame.ReadSearch(&r).ID, Reply: true, Flags: frame.SearchCrowded}.Append(nil))
 	case kind >= frame.FirstSized:
-		to.ReceiveSized(p.now, kind, r.Sized())
+		to.ReceiveSized(p.now, kind, back, r.Sized())
 	default:
 		to.Receive(p.now, kind, back, &r)
 	}

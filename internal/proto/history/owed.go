@@ -40,12 +40,3 @@ func (h *History) tellOwed(now mono.Time, peers ...*mesh.Peer) {
 	}
 	h.Onward = append(h.Onward, peers...)
 }
-
-// ReceiveSized handles a neighbour's sized frame, if its kind is this package's.
-func (h *History) ReceiveSized(now mono.Time, kind frame.Kind, body []byte) {
-	if kind == frame.KindOwed {
-		for _, id := range frame.ParseOwed(body) {
-			h.note(now, id, &h.owed, maxOpen)
-		}
-	}
-}

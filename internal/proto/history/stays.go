@@ -13,6 +13,7 @@ import (
 
 // A member may never stay linked for the time that it takes to open a gap and end a search. So a gap opens at once if the
 // keepers have denied its ID, and the last part of a search gets shorter with each stay that has cut it off.
+// That part is the time to cross the channel, so it is shortened only beside a keeper, or once a sweep has crossed it (sweep.go).
 
 // mostCutOff such stays leave that part about two rounds.
 const mostCutOff = 8
@@ -29,6 +30,8 @@ type stay struct {
 	// after is the break before it, and owed holds how much of its credit each search has yet to spend in it.
 	after time.Duration
 	owed  map[wire.ID]time.Duration
+	// unheld holds the IDs of which a sweep in it has found no holder.
+	unheld []wire.ID
 }
 
 // credit returns what a step adds to a gap's wait. Keepers stay in a search while the member is away, so a stay that is too short is
@@ -104,6 +107,18 @@ func (h *History) longestRest() time.Duration {
 	return rarestSearch
 }
 
+// besideKeeper reports whether the member or a neighbour is a keeper, which stays in a search while others come and go.
+func (h *History) besideKeeper() bool {
+	return h.member.Keeps() || slices.ContainsFunc(h.member.Peers(), h.member.IsKeeper)
+}
+
+// Thawed ends a stay although its links have outlasted the break. The other phones may have been frozen too, and the search with them.
+func (h *History) Thawed(now mono.Time) {
+	if !h.besideKeeper() {
+		h.LostTouch(now)
+	}
+}
+
 // hasten shortens the searches that have served their wait, until one has ended in this stay.
 func (h *History) hasten(now mono.Time) {
 	if h.stay.since == 0 {
@@ -116,11 +131,27 @@ func (h *History) hasten(now mono.Time) {
 	for range h.cutOff {
 		left = left * 3 / 4
 	}
+	kept := h.besideKeeper()
+	var unswept []wire.ID
 	for _, g := range h.list {
-		if q := h.searcher.byID[g.id]; !h.stay.ended && q != nil && q.own && q.served >= MissingAfter {
-			h.stay.ending = true
-			h.searcher.Shorten(now, g.id, MissingAfter+crossing-left)
+		if q := h.searcher.byID[g.id]; h.stay.ended || q == nil || !q.own || q.served < MissingAfter {
+			continue
 		}
+		if h.stay.ending = true; kept || slices.Contains(h.stay.unheld, g.id) {
+			h.searcher.Shorten(now, g.id, MissingAfter+crossing-left)
+		} else if h.cutOff > 0 {
+			unswept = append(unswept, g.id)
+		}
+	}
+	h.beginSweep(now, unswept)
+}
+
+// swept takes what the member's own sweep has found of an ID.
+func (h *History) swept(now mono.Time, id wire.ID, held bool) {
+	if h.reviewAt = now; held {
+		h.heardOfHolder(now, id)
+	} else {
+		h.stay.unheld = append(h.stay.unheld, id)
 	}
 }
 

@@ -96,6 +96,14 @@ func (h *History) waitOf(id wire.ID) folder.GapWait {
 	return folder.GapWait{ID: id}
 }
 
+// heardOfHolder begins a gap's wait anew. A review may never see the claim: after a break, the next round renews the search, which voids it.
+func (h *History) heardOfHolder(now mono.Time, id wire.ID) {
+	if at, open := h.find(id); open && h.list[at].wait.Unheld > 0 {
+		h.list[at].wait.Unheld, h.storedAt = 0, mono.LongAgo
+		h.searcher.Restart(now, id)
+	}
+}
+
 // outrun reports whether id is trimmed history for which the member has waited already, at a lower ID.
 func (h *History) outrun(now mono.Time, id wire.ID) bool {
 	return now < h.outrunUntil && id.Height < h.trimmedUnder
