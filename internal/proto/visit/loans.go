@@ -83,7 +83,9 @@ func (d *Desk) lend(now mono.Time, request session.Request, r *wire.Reader) flee
 	by, busy := borrower(binary.BigEndian.Uint64(from[:])+uint64(s.unit)), d.keeper.Allowance().Swamped(now)
 	a := loanAnswer{more: d.takeLoans(now, from, s)}
 	if p := d.noteWish(now, by, s); p != nil && !busy {
-		a.load, a.next = p.page(s)
+		if a.load, a.next = p.page(s); len(s.named) > 0 && len(p.wants) > 0 {
+			d.shelf.Nudge()
+		}
 	}
 	if s.seeks && !busy {
 		s.served = append(s.served, by)

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/causal"
 )
 
@@ -54,6 +56,28 @@ func TestRefusedMessagesReachAPhoneThatIsNeverAwakeWithTheirHolder(t *testing.T)
 		if w.run(loanLife, nil); w.keepers[0].desk.loans.bytes > 0 || w.keepers[0].desk.noticeOfLoans(w.now) {
 			t.Error("the loans outlast their life")
 		}
+	}
+}
+
+// Ann stays awake, so she makes no look of her own accord.
+func TestAHolderThatStaysAwakeIsAskedToLend(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := refusedAuthor(w, fleet.Full, 100, 100)
+	ann.visitor.Wake(w.now)
+	ann.look()
+	w.run(time.Minute, nil)
+	var nudges Nudges
+	for range 3 {
+		bob.wakeCold(3 * time.Second)
+		for seat, k := range w.keepers {
+			if k.nudged > 0 {
+				nudges.Receive(w.now, &mesh.Peer{Key: w.list.Keepers[seat].Key}, frame.KindNudge, ann.visitor)
+			}
+		}
+		w.run(5*time.Second, nil)
+	}
+	if len(bob.log) != 100 {
+		t.Errorf("Bob has %d of 100 messages", len(bob.log))
 	}
 }
 

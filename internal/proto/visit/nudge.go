@@ -10,7 +10,8 @@ import (
 )
 
 // A member that stays awake leaves its keepers' desks, and its only links may be to them. What they cannot take then never reaches
-// it, and what it holds never reaches others. So a keeper that has had to refuse a deposit asks its neighbours to look.
+// it, and what it holds never reaches others. So a keeper asks its neighbours to look when it has had to refuse a deposit, or a
+// visitor wishes for a loan. Only the answer to a look tells a member of loans, so one that watches a keeper looks too.
 
 // nudgeEvery is the least time between two such requests of one keeper, and between two looks for their sake.
 const nudgeEvery = 30 * time.Second
@@ -38,7 +39,7 @@ func (n *Nudges) Send(now mono.Time, out pace.Sender, peers []*mesh.Peer) {
 
 // Receive takes a neighbour's sized frame. The visitor and the neighbour may be nil.
 func (n *Nudges) Receive(now mono.Time, from *mesh.Peer, kind frame.Kind, v *Visitor) {
-	if kind == frame.KindNudge && v != nil && from != nil && v.list.Index(from.Key) >= 0 && !v.current && len(v.rounds) == 0 && n.due(now) {
+	if kind == frame.KindNudge && v != nil && from != nil && v.list.Index(from.Key) >= 0 && len(v.rounds) == 0 && n.due(now) {
 		v.want(now)
 		v.Touch()
 	}

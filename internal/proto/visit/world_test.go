@@ -55,6 +55,7 @@ type packet struct {
 
 // node is a keeper or a phone.
 type node struct {
+	nudged int
 	*causal.Graph
 	w        *world
 	private  ed25519.PrivateKey
@@ -376,6 +377,7 @@ func (n *node) SetThin(thin folder.Thin)        { n.thin = thin }
 func (n *node) OnDisk(id wire.ID) bool          { return n.Has(id) }
 func (n *node) Passed() []wire.ID               { return nil }
 func (n *node) Offered(wire.ID)                 {}
+func (n *node) Nudge()                          { n.nudged++ }
 func (n *node) Register(wire.Key, Registration) {}
 
 func (n *node) WithFleet([]link.MemberID) []link.MemberID { return nil }
