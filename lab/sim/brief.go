@@ -81,16 +81,31 @@ func (c *chaos) planAttach() {
 			m.settle()
 		}
 	}
+	hadTask := true
 	if c.AttachAt > 0 {
-		m.at(m.run.scenario.Start().Add(c.AttachAt), attach)
+		m.at(m.run.scenario.Start().Add(c.AttachAt), func(now mono.Time) {
+			hadTask = m.attachesUnkept()
+			attach(now)
+		})
 	}
 	if m.run.scenario.Sleep.Brief {
-		m.at(m.run.scenario.End().Add(briefSettle/4), func(now mono.Time) { // a call may have waited since before the pass died
-			if m.run.fleet.passIsDead() {
+		// A call may have waited since before the pass died, or the member whose task it was may have vanished before it called.
+		m.at(m.run.scenario.End().Add(briefSettle/4), func(now mono.Time) {
+			if m.run.fleet.passIsDead() || !hadTask && m.attachesUnkept() {
 				attach(now)
 			}
 		})
 	}
+}
+
+// attachesUnkept reports whether it is the app's task to attach the fleet to a channel that no keeper has had.
+func (m *member) attachesUnkept() bool {
+	for i := range m.seats {
+		if s := &m.seats[i]; m.run.plan.Kept(s.index) && !m.run.fleet.rooms[s.id].reached && m.attaches(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // passIsDead reports whether every keeper that the apps' pass names has moved or been replaced. No protocol can find the fleet by it.

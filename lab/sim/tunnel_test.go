@@ -23,6 +23,7 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 		72000379: "the only keeper that took a ticket is wiped",
 		91740168: "at 25% loss, a phone must end its search for a message that nobody holds",
 		94030161: "only a neighbour has a branch, while reads of the keepers bring nothing",
+		94040089: "the member that was to attach the fleet vanishes first",
 		94000256: "each read begins with a long message that the phone has",
 		91740219: "a backlog is longer than any wake brings",
 		91740029: "at 28% loss, a newcomer must borrow expired messages",
@@ -43,7 +44,6 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
 		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
 		91019992: "the fleet has lost the channel, and all its members are brief wakers in tunnels",
-		94040089: "no member ever has the fleet; the cause is not traced, and may lie in the simulated app",
 	} {
 		_, err := briefInTunnels.Try(budgeted(t), seed)
 		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
