@@ -70,7 +70,7 @@ Nearly every lookup is for a post that is new, so it must rule out the whole log
 | **Immutable hash tables, merged as in an LSM tree** | Chosen. A row is 5 bytes of a salted hash and 3 of a segment's number. The hash gives the page, so a lookup is one read of each table, with nothing in memory. |
 
 A table only names segments, and their own indexes decide. So a short hash, a lost table or a bad page costs time and never changes an answer.
-Merges run in steps of 32,768 rows beside a commit's sync, so no send waits for a whole merge. A keeper with a push gateway builds the tables too, since it does not push a repeat.
+Merges run in steps of 32,768 rows beside a commit's sync, so no send waits for a whole merge. ([They have since left the commit.](keeper-engine.md#housekeeping-leaves-the-commit)) A keeper with a push gateway builds the tables too, since it does not push a repeat.
 
 Real: `BenchmarkRepeat` with keyed messages, old and new in turn, three runs each, on one core of a busy machine with a warm page cache. The figures are µs a message, least to greatest.
 

@@ -37,10 +37,33 @@ type postIndex struct {
 	duePosts int
 }
 
-// indexStep is the part of a commit that takes a merge further.
-type indexStep struct {
+// IndexStep takes a merge further. It is no part of a commit, so no send waits for it.
+type IndexStep struct {
 	merge *postindex.Merge
+	dir   framed.Dir
 	err   error
+}
+
+// Run writes and syncs. Any goroutine may call it, beside the store's calls and commits.
+func (step *IndexStep) Run() { step.err = step.merge.Step(step.dir) }
+
+// BeginIndexing returns the next step, or nil if none is due or a commit has other work to do first. No commit may be running.
+// Until FinishIndexing the store must not be deleted, and it puts off the work that changes sealed segments.
+func (s *Store) BeginIndexing() *IndexStep {
+	if s.maintenanceDue || len(s.retention.unwritten) > 0 {
+		return nil
+	}
+	step := s.planIndexing()
+	if step != nil {
+		s.frozen++
+	}
+	return step
+}
+
+// FinishIndexing takes a step that has run. A commit must come before the next.
+func (s *Store) FinishIndexing(step *IndexStep) {
+	s.takeStep(step)
+	s.Thaw()
 }
 
 func (x *postIndex) has(number uint64) bool {
@@ -89,11 +112,11 @@ func (s *Store) loadPostIndex(names []string) {
 func (s *Store) catchUpPostIndex() {
 	for s.posts.merge != nil || s.mergeDue(openBacklog) {
 		step := s.planIndexing()
-		if step.merge == nil {
+		if step == nil {
 			return
 		}
-		step.err = step.merge.Step(s.files())
-		s.finishIndexing(step)
+		step.Run()
+		s.takeStep(step)
 		s.obsolete = slices.DeleteFunc(s.obsolete, func(name string) bool { // or the replaced tables would pile up
 			return path.Ext(name) == postindex.Suffix && framed.Remove(s.fs, name) == nil
 		})
@@ -133,16 +156,16 @@ func (s *Store) indexStale() bool {
 // PostIndexBytes returns the part of Bytes that the index of posts takes.
 func (s *Store) PostIndexBytes() int64 { return s.posts.bytes() }
 
-// indexingDue reports whether a commit should take a step. A disk that fails has more urgent work.
-func (s *Store) indexingDue() bool {
+// IndexingDue reports whether a merge has a step to take. A disk that fails has more urgent work.
+func (s *Store) IndexingDue() bool {
 	return s.fault == nil && !s.lost && (s.posts.merge != nil || s.mergeDue(1) || s.indexStale())
 }
 
-// planIndexing returns the next step, which has no merge if none is due.
-func (s *Store) planIndexing() indexStep {
+// planIndexing returns the next step, or nil if none is due.
+func (s *Store) planIndexing() *IndexStep {
 	x := &s.posts
-	if !s.indexingDue() {
-		return indexStep{}
+	if !s.IndexingDue() {
+		return nil
 	}
 	if x.merge == nil {
 		x.lastNumber++
@@ -156,15 +179,13 @@ func (s *Store) planIndexing() indexStep {
 		}
 		x.merge = postindex.NewMerge(plan)
 	}
-	return indexStep{merge: x.merge}
+	return &IndexStep{merge: x.merge, dir: s.files()}
 }
 
-// finishIndexing takes the result of a step, and drops the tables whose segments have all been trimmed. A merge that fails
-// is no fault of the store's, since nothing is lost.
-func (s *Store) finishIndexing(step indexStep) {
+// takeStep takes the result of one. A merge that fails is no fault of the store's, since nothing is lost.
+func (s *Store) takeStep(step *IndexStep) {
 	x := &s.posts
 	switch m := step.merge; {
-	case m == nil:
 	case m != x.merge: // it was given up while the step ran
 		s.deleteMerge(m)
 	case step.err != nil:
@@ -179,10 +200,14 @@ func (s *Store) finishIndexing(step indexStep) {
 		s.dropPostTables(len(x.tables)-m.Replaces, len(x.tables))
 		x.tables = append(x.tables, m.Table)
 	}
-	for len(x.tables) > 0 && x.tables[0].Last < s.segments[0].Number {
+	s.dropTrimmedTables()
+}
+
+// dropTrimmedTables drops those whose segments have all been trimmed.
+func (s *Store) dropTrimmedTables() {
+	for len(s.posts.tables) > 0 && s.posts.tables[0].Last < s.segments[0].Number {
 		s.dropPostTables(0, 1)
 	}
-	s.maintenanceDue = s.maintenanceDue || s.indexingDue()
 }
 
 func (s *Store) deleteMerge(m *postindex.Merge) {

@@ -117,6 +117,8 @@ type model struct {
 
 	commit                     *Commit
 	commitRecords, commitSaves int
+	// merging is the step of a merge that runs beside the commits, or nil.
+	merging *IndexStep
 	// mended holds the records that no commit has synced since their mending. The running one covers commitMended of them.
 	mended       []twinRecord
 	commitMended int
@@ -248,7 +250,23 @@ func (m *model) confirm() {
 	}
 }
 
+// stepMerge may end the step that is running.
+func (m *model) stepMerge() {
+	if m.merging == nil || m.rng.IntN(4) == 0 {
+		return
+	}
+	m.maySync = true
+	m.merging.Run()
+	if m.maySync = false; m.wreck == nil {
+		m.store.FinishIndexing(m.merging)
+		m.merging = nil
+	}
+}
+
 func (m *model) stepCommit() {
+	if m.stepMerge(); m.wreck != nil {
+		return
+	}
 	if m.commit == nil {
 		if m.store.Dirty() {
 			m.commit, m.commitRecords, m.commitSaves = m.store.Begin(), len(m.twin.records), len(m.saved)
@@ -270,6 +288,9 @@ func (m *model) stepCommit() {
 		m.save()
 	}
 	m.store.Finish(c, err)
+	if m.merging == nil {
+		m.merging = m.store.BeginIndexing()
+	}
 	m.mended = m.mended[m.commitMended:]
 	m.noteFloor()
 	if m.commit = nil; err == nil {
@@ -362,7 +383,7 @@ func (m *model) noteFloor() {
 
 // reopen opens the store, again and again if the disk fails. Power may go meanwhile.
 func (m *model) reopen() {
-	m.commit, m.wreck, m.mended, m.fuse = nil, nil, nil, -1
+	m.commit, m.merging, m.wreck, m.mended, m.fuse = nil, nil, nil, nil, -1
 	m.disk.SetHook(m.hook)
 	m.maySync = true
 	defer func() { m.maySync = false }()

@@ -10,7 +10,7 @@ type Job struct {
 	Run func()
 	// Batch, unless nil, lets a driver that has several such jobs waiting do their work together, in place of their Runs.
 	Batch Batchable
-	// Waits is true if Run mostly waits for the network, and so takes no core from other jobs.
+	// Waits is true if Run mostly waits for the network or the disk, and so takes no core from other jobs.
 	Waits bool
 	// Done is an input to the node, after Run. The link or channel that the job was for may be gone by then.
 	// It is never called if the node closes first.

@@ -1,7 +1,7 @@
 // Package commits gets what a node has written onto its disk, while the node goes on working.
 //
 // A [Pipeline] runs one [Commit] at a time. That has a part for each channel whose [Writer] has work, and at most one [Task].
-// Only [Commit.Run] syncs, and it touches nothing that the node changes meanwhile.
+// Only [Commit.Run] and the jobs of [Pipeline.NextMerge] sync, and they touch nothing that the node changes meanwhile.
 package commits
 
 import (
@@ -42,6 +42,7 @@ type Pipeline struct {
 	hung   error
 
 	serving
+	merging
 }
 
 // New returns an idle pipeline. JournalLimit returns the most bytes that the journal may take.
@@ -62,14 +63,14 @@ func (p *Pipeline) HasWork() bool { return len(p.queued)+len(p.housekeeping)+len
 func (p *Pipeline) Running() bool { return p.running }
 
 // Begin returns the next commit, or nil if there is nothing to do. A task that is not nil goes ahead of the queue.
-// The pipeline must be Ready.
+// The pipeline must be Ready, and for such a task not Merging.
 func (p *Pipeline) Begin(now mono.Time, task *Task) *Commit {
 	p.deferHousekeeping()
 	housekeeping := p.takeHousekeeping(now)
 	if p.keptHouse = len(housekeeping) > 0; p.keptHouse {
 		return p.begin(now, housekeeping, task)
 	}
-	for task == nil && len(p.plans) > 0 {
+	for task == nil && len(p.plans) > 0 && !p.Merging() {
 		plan := p.plans[0]
 		p.plans[0], p.plans = nil, p.plans[1:]
 		task = plan()
@@ -113,6 +114,7 @@ func (p *Pipeline) Finish(commit *Commit) {
 	}
 	for i := range commit.parts {
 		commit.parts[i].writer.channel.BetweenCommits()
+		p.listIfMergeDue(commit.parts[i].writer)
 	}
 	if commit.task != nil {
 		commit.task.Finish(commit.taskErr)
@@ -153,7 +155,7 @@ func (p *Pipeline) SizeJournal(channels int) {
 // Close does the channels' last writes, and leaves a folder that needs no replay. One that takes no writes is none the
 // worse for keeping its journal. No commit may be running.
 func (p *Pipeline) Close(writes []disk.SyncFunc) error {
-	p.queued, p.housekeeping = nil, nil
+	p.queued, p.housekeeping, p.mergesDue = nil, nil, nil
 	err := disk.SideBySide(p.fs, writes)
 	if kept := p.journal.Empty(); !errors.Is(kept, disk.ErrFull) && !disk.RefusesWrites(kept) {
 		return errors.Join(err, kept)

@@ -64,7 +64,7 @@ func (p *Pipeline) deferHousekeeping() {
 
 // takeHousekeeping returns the channels for the next commit, if it is the turn of housekeeping and there is any.
 func (p *Pipeline) takeHousekeeping(now mono.Time) (writers []*Writer) {
-	if othersWait := len(p.queued)+len(p.plans) > 0; othersWait && (p.keptHouse || now < p.housekeepingAt) {
+	if othersWait := len(p.queued) > 0 || len(p.plans) > 0 && !p.Merging(); othersWait && (p.keptHouse || now < p.housekeepingAt) {
 		return nil
 	}
 	for len(p.housekeeping) > 0 && len(writers) < housekeepingBatch {

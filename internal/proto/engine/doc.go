@@ -7,7 +7,7 @@
 //   - Run each job that Config.Offload is given, on any goroutine, then call FinishJob.
 //
 // Calls read files, append to them, and create or rename a few. Syncs, and the deletion of history, are left to
-// Commit.Run. The exceptions are Open, Close, and cutting a log whose damage cannot be mended.
+// Commit.Run and to jobs. The exceptions are Open, Close, and cutting a log whose damage cannot be mended.
 //
 // Nothing is returned from Send, read by the app, published or acknowledged until a commit has synced it.
 // A Node is not safe for concurrent use.

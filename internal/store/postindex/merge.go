@@ -48,7 +48,7 @@ func (p *Plan) postsIn(first, last uint64) (posts int) {
 	return posts
 }
 
-// Merge writes one table, in short steps so that no commit waits long for it. It holds no file open between steps.
+// Merge writes one table, in short steps so that trimming and deleting need not wait long for it. It holds no file open between steps.
 type Merge struct {
 	// Table is complete once Done is true. It then replaces the last Replaces of the plan's tables.
 	Table    Table
