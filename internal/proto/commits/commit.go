@@ -89,6 +89,7 @@ func (c *Commit) Run() error {
 	errs = append(errs, c.runParts(direct[first:], nil))
 	c.writeNotes(slices.DeleteFunc(direct, func(part *part) bool { return part.err != nil }))
 	if c.task != nil {
+		c.journal.AwaitChores()
 		c.taskErr = c.task.Run() // its caller is told
 	}
 	return errors.Join(errs...)
@@ -122,6 +123,7 @@ func (c *Commit) runParts(parts []*part, beside []disk.Syncer) (err error) {
 	}
 	for _, part := range parts {
 		if part.commit != nil && part.commit.Borrows() {
+			c.journal.AwaitChores()
 			err = errors.Join(err, part.run(c.fs))
 		} else {
 			together = append(together, func() error { return part.run(c.fs) })

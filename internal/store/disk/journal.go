@@ -17,6 +17,9 @@ type Journal interface {
 	// Plan begins a commit: it marks the batches that there is room for as Taken. It returns chores of one sync, which may
 	// run beside any other call. It may ask limit for the most bytes that the journal should take, which is 0 for none.
 	Plan(batches []*Batch, limit func() int64) (chores []Syncer)
+	// AwaitChores returns once the chores have ended that Plan has kept for the journal itself to run. They may bring back a file
+	// that is being deleted, or take room on the disk.
+	AwaitChores()
 	// Write makes batches durable, as far as it has room, and marks exactly those as Taken. Its error is theirs.
 	Write(batches []*Batch) error
 	// Empty makes every file durable by itself, and deletes the journal until it is next needed.
@@ -68,6 +71,9 @@ func (NoJournal) Unreplayed(string) error { return nil }
 
 // Plan implements Journal.
 func (NoJournal) Plan([]*Batch, func() int64) []Syncer { return nil }
+
+// AwaitChores implements Journal.
+func (NoJournal) AwaitChores() {}
 
 // Write implements Journal.
 func (NoJournal) Write([]*Batch) error { return nil }

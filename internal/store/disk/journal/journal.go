@@ -39,6 +39,7 @@ const (
 // Journal implements disk.Journal and disk.FS. It is safe for concurrent use.
 type Journal struct {
 	disk.FS
+	settler *settler // or nil
 
 	// writing guards the zones and all down to mu. It is held during syncs.
 	writing sync.Mutex

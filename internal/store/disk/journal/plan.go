@@ -58,7 +58,7 @@ func (j *Journal) Plan(batches []*disk.Batch, limit func() int64) []disk.Syncer 
 	case j.making.steps > 0:
 		return j.planNaming()
 	case j.state == inUse && j.flags&settled == 0:
-		return j.planSettling(size)
+		return j.handOver(j.planSettling(size))
 	case j.state == absent && (j.lost || j.rest > 0 || j.largest == 0):
 		j.rest--
 		return nil
