@@ -48,6 +48,14 @@ type following struct {
 // follows reports whether the member is on a visit that need not end.
 func (c *Channel) follows() bool { return c.onVisit && c.visitor.Follows() }
 
+// reliesOnMesh reports whether a member with links does without its keepers' feed. Quiet links prove nothing: the death of a neighbour
+// takes half a minute to show, and neighbours that have fallen asleep may have been the only way to the keepers.
+// In a busy channel a stream that stops is noticed at once, and a second copy of it would be costly.
+func (c *Channel) reliesOnMesh(now mono.Time) bool {
+	busy := c.election.Busy(now) || c.election.Working(now)
+	return len(c.peers()) > 1 && !c.visitor.FollowsInCore() && (busy || !c.visitor.Afforded((*visited)(c).Large()))
+}
+
 // resumeFollowing begins a visit in a channel that starts awake, if the stored guide says that members follow.
 func (c *Channel) resumeFollowing(now mono.Time) {
 	if guide := visit.ParseGuide(c.settings.Fleet.Guide); guide != nil && guide.Crowd && c.Awake() && !c.settings.Joining && !c.needsMesh() {

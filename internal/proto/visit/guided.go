@@ -151,6 +151,14 @@ func (v *Visitor) inCore() bool {
 // HasFollowers reports whether other members may be following the keepers with no links.
 func (v *Visitor) HasFollowers() bool { return v.guide != nil && v.guide.Crowd }
 
+// Afforded reports whether the keepers have room for the member to follow, as far as it knows. The keepers of a large channel must have said so.
+func (v *Visitor) Afforded(large bool) bool {
+	if v.HasFollowers() {
+		return v.guide.Room && !v.turnedAway
+	}
+	return !large && !v.turnedAway
+}
+
 // AskForRoom is for a member of the mesh. It calls yes if a keeper says that the fleet has room for it to follow.
 func (v *Visitor) AskForRoom(now mono.Time, seat int, yes func(now mono.Time)) {
 	v.Sessions.Cancel(v.inquiry)
@@ -158,9 +166,10 @@ func (v *Visitor) AskForRoom(now mono.Time, seat int, yes func(now mono.Time)) {
 		if s.refusal != 0 {
 			return
 		}
-		if v.takeGuide(now, rest.Bytes(rest.Len())); v.HasFollowers() && v.guide.Room && !v.inCore() {
-			v.turns, v.turnedAway = 0, false
-			yes(now)
+		if v.takeGuide(now, rest.Bytes(rest.Len())); v.HasFollowers() && v.guide.Room {
+			if v.turns, v.turnedAway = 0, false; !v.inCore() {
+				yes(now)
+			}
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
-// A member that stays awake leaves its keepers' desks, and its only links may be to them. What they cannot take then never reaches
+// A member that stays awake makes no more looks, and its only links may be to its keepers. What they cannot take then never reaches
 // it, and what it holds never reaches others. So a keeper asks its neighbours to look when it has had to refuse a deposit, or a
 // visitor wishes for a loan. Only the answer to a look tells a member of loans, so one that watches a keeper looks too.
 
