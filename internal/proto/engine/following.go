@@ -105,6 +105,7 @@ func (c *Channel) waitsAtGap(now mono.Time) bool {
 }
 
 func (c *Channel) tickFollowing(now mono.Time) {
+	c.visitor.SetLinked(len(c.peers()) > 1)
 	c.prolongVisit(now)
 	switch {
 	case !c.meshed() || !(*visited)(c).Large() || c.settings.Joining || c.needsMesh():

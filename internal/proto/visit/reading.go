@@ -58,6 +58,7 @@ func (v *Visitor) callToRead(now mono.Time, to fleet.Keeper, request []byte, sin
 	if v.urgent {
 		call.Priority = session.Awaited
 	}
+	call.Standby = v.standsBy
 	v.Sessions.Call(now, call)
 	return call
 }
