@@ -158,6 +158,7 @@ func (s *Server) shed(now mono.Time) {
 		for _, st := range slices.Backward(s.streams) {
 			if st.admitted && st.frugal == frugal && st.mayBeTurnedAway() && s.egress.following > limit {
 				st.turnAway()
+				s.sweepAt = now // so that it is told at once
 				s.recount(now)
 			}
 		}

@@ -81,6 +81,7 @@ func (s *Server) SetGuide(now mono.Time, guide Guide) {
 
 // Tell sends a note to the readers that take notes.
 func (s *Server) Tell(now mono.Time, note Note) {
+	s.told = true
 	for _, st := range s.streams {
 		replaces := note.Kind != NoteEphemeral
 		st.notes = slices.DeleteFunc(st.notes, func(old Note) bool { return replaces && old.Kind == note.Kind })

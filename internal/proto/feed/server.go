@@ -47,6 +47,7 @@ type Server struct {
 	erasures uint64
 	// No walk goes on before stepAt.
 	due, stepAt mono.Time
+	sweeping
 	metering
 	noting
 }
@@ -55,6 +56,8 @@ type Server struct {
 type stream struct {
 	server  *Server
 	request session.Request
+	// reader is the request's sender, where a sweep finds it without a cache miss.
+	reader wire.Key
 	source  *source
 	// plan is nil once the stream has ended.
 	plan *plan
@@ -89,14 +92,16 @@ func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
 		return
 	}
 	request.Body = nil
-	st := &stream{server: s, request: request, plan: newPlan(s.log, q, start), chunkSize: firstChunk}
+	st := &stream{server: s, request: request, reader: request.From(), plan: newPlan(s.log, q, start), chunkSize: firstChunk}
 	st.stands = s.stands && !q.Once && q.Through == 0
 	st.source = &source{owner: st, request: request, stands: st.stands}
 	st.admission = admission{counted: s.egress != nil && s.host.Busy(request) != nil, guided: q.Guided, frugal: q.Frugal}
 	if st.source.favoured = s.egress != nil && !st.counted && q.Guided; q.Guided {
 		st.notes = s.greeting()
 	}
-	s.streams = append(s.streams, st)
+	if s.streams = append(s.streams, st); st.walks() {
+		s.walking = append(s.walking, st)
+	}
 	if busy != nil { // nothing is read until the endpoint has admitted it
 		st.source.open(now, busy)
 		return
@@ -139,9 +144,9 @@ func (s *Server) Tick(now mono.Time) {
 	s.meterLog(now)
 	s.tickNotes(now)
 	steps := now >= s.stepAt
-	for _, st := range slices.Clone(s.streams) {
+	for _, st := range slices.Clone(s.streamsToTick(now)) {
 		switch {
-		case st.plan == nil || st.plan.walk == nil:
+		case !st.walks():
 			st.supply(now)
 		case steps && st.hungry:
 			steps, s.stepAt = false, now.Add(stepEvery)
@@ -174,7 +179,7 @@ func (st *stream) supply(now mono.Time) {
 	if st.plan == nil {
 		return
 	}
-	if refusal := s.host.Refusal(st.request.From()); refusal != nil {
+	if refusal := s.host.Refusal(st.reader); refusal != nil {
 		st.abort(refusal)
 		return
 	}
@@ -182,8 +187,7 @@ func (st *stream) supply(now mono.Time) {
 		return
 	}
 	if at := st.heldUntil(now); now < at {
-		s.due = min(s.due, at)
-		s.host.Touch()
+		st.resumeBy(at)
 		return
 	}
 	var c chunk
@@ -194,8 +198,7 @@ func (st *stream) supply(now mono.Time) {
 	st.addNotes(now, &c)
 	if c.size == 0 && !st.plan.cut {
 		if !st.plan.atEnd {
-			s.due = min(s.due, now.Add(stepEvery))
-			s.host.Touch()
+			st.resumeBy(now.Add(stepEvery))
 		}
 		return
 	}
