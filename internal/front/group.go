@@ -153,7 +153,7 @@ func (g *Group) shakeHands() {
 
 func (g *Group) feedEngine() {
 	var work Work
-	var turns yielder
+	turns := yielder{ofEngine: true}
 	for {
 		select {
 		case <-g.stopping:

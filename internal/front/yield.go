@@ -5,14 +5,18 @@ import (
 	"time"
 )
 
-// leastShare is the part of a core that a goroutine with work takes, as a divisor.
-const leastShare = 8
+// A goroutine with work runs for at least so many times as long as its last yield took. Only one can run the engine, so each moment
+// in which that one waits for a core is lost to the whole keeper.
+const frontTurn, engineTurn = 1.0 / 8, 4.0
 
 // yielder lets other goroutines run between the steps of one that always has work. The Go runtime would do so only every 10 ms.
 //
 // A yield lasts until every goroutine that can run has had its turn. In a process with hundreds of busy goroutines that takes
 // 100 ms or more, and one step for each yield would then be all that the keeper does. So a long yield earns several steps.
-type yielder struct{ nextAt time.Time }
+type yielder struct {
+	nextAt   time.Time
+	ofEngine bool
+}
 
 func (y *yielder) yield() {
 	began := time.Now()
@@ -20,6 +24,9 @@ func (y *yielder) yield() {
 		return
 	}
 	runtime.Gosched()
-	resumed := time.Now()
-	y.nextAt = resumed.Add(resumed.Sub(began) / leastShare)
+	resumed, turn := time.Now(), frontTurn
+	if y.ofEngine {
+		turn = engineTurn
+	}
+	y.nextAt = resumed.Add(time.Duration(turn * float64(resumed.Sub(began))))
 }
