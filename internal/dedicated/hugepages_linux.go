@@ -62,11 +62,21 @@ func collapseHeap() {
 // collapseDense makes a huge page of each aligned block in [start, end) that is at least seven eighths resident. The kernel refuses
 // before Linux 6.1, when it has no huge page free, and under GODEBUG=disablethp=1. The block then stays as it is.
 func collapseDense(start, end uintptr) {
+	first := (start + hugePage - 1) &^ (hugePage - 1)
 	resident := make([]byte, hugePage/os.Getpagesize())
-	for block := (start + hugePage - 1) &^ (hugePage - 1); block+hugePage <= end; block += hugePage {
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, block, hugePage, uintptr(unsafe.Pointer(&resident[0]))) //nolint:gosec // it has a byte for each page
-		if absent := bytes.Count(resident, []byte{0}); errno == 0 && absent <= len(resident)/8 {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, block, hugePage, unix.MADV_COLLAPSE)
+	for block := first; block <= end; block += hugePage {
+		if block+hugePage <= end && isDense(block, resident) {
+			continue
 		}
+		if first < block { // one call for each run of blocks, since a call interrupts every core
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, first, block-first, unix.MADV_COLLAPSE)
+		}
+		first = block + hugePage
 	}
+}
+
+// isDense needs a buffer with a byte for each page of a block.
+func isDense(block uintptr, resident []byte) bool {
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, block, hugePage, uintptr(unsafe.Pointer(&resident[0]))) //nolint:gosec // it has room
+	return errno == 0 && bytes.Count(resident, []byte{0}) <= len(resident)/8
 }
