@@ -28,9 +28,17 @@ func (n *Node) ForgetLeft(now mono.Time, done func(error)) {
 // Disk returns what all channels take, with those that were left, the budget, and the error of some channel that cannot write.
 func (n *Node) Disk() (bytes, limit int64, fault error) {
 	for _, c := range n.channels {
-		bytes, fault = bytes+c.DiskBytes(), cmp.Or(fault, c.diskTrouble())
+		bytes += c.DiskBytes()
 	}
-	return bytes + n.LeftBytes(), n.budget.Limit(), cmp.Or(fault, n.folder.Unread())
+	return bytes + n.LeftBytes(), n.budget.Limit(), n.DiskFault()
+}
+
+// DiskFault returns that error alone, in a fifth of the time.
+func (n *Node) DiskFault() (fault error) {
+	for _, c := range n.channels {
+		fault = cmp.Or(fault, c.diskTrouble())
+	}
+	return cmp.Or(fault, n.folder.Unread())
 }
 
 // shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.

@@ -171,7 +171,7 @@ func (h *host) Usage() seat.Usage {
 	}
 	usage.Full = k.countFull()
 	k.mirrors.Count(&usage)
-	if _, _, fault := k.node.Disk(); fault != nil {
+	if fault := k.node.DiskFault(); fault != nil {
 		usage.DiskError = fault.Error()
 	}
 	pushes := k.node.Pushes().Outcomes

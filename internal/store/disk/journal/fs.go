@@ -86,9 +86,12 @@ func (j *Journal) List(dir string) ([]string, error) {
 	names, err := j.FS.List(dir)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.unmade = slices.DeleteFunc(j.unmade, func(f *heldFile) bool { return f.unwritten == nil })
-	for _, f := range j.unmade {
-		if at, listed := slices.BinarySearch(names, path.Base(f.name)); !listed && path.Dir(f.name) == dir {
+	unmade := slices.DeleteFunc(j.unmade[dir], func(f *heldFile) bool { return f.unwritten == nil })
+	if delete(j.unmade, dir); len(unmade) > 0 {
+		j.unmade[dir] = unmade
+	}
+	for _, f := range unmade {
+		if at, listed := slices.BinarySearch(names, path.Base(f.name)); !listed {
 			names = slices.Insert(names, at, path.Base(f.name))
 		}
 	}

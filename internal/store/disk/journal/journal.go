@@ -63,8 +63,8 @@ type Journal struct {
 	files      map[string]*heldFile
 	// overdue holds the files that may be owed for the generation before.
 	overdue []*heldFile
-	// unmade holds the files that the start may have had to make.
-	unmade []*heldFile
+	// unmade holds the files that the start may have had to make, by their folders.
+	unmade map[string][]*heldFile
 	// unreported holds the errors of the journal's syncs, by file. Such a failure may have cost later bytes too, so the
 	// owner's next sync fails with it.
 	unreported map[string]error
