@@ -58,7 +58,7 @@ type stream struct {
 	request session.Request
 	// reader is the request's sender, where a sweep finds it without a cache miss.
 	reader wire.Key
-	source  *source
+	source *source
 	// plan is nil once the stream has ended.
 	plan *plan
 	// hungry is true while the source waits for a chunk, which is to have about chunkSize bytes.
