@@ -17,6 +17,8 @@ const (
 	moveEvery = time.Second
 	// maxTrials is enough that a public node nearly always finds out, at 15% loss.
 	maxTrials = 3
+	// A quiet kept channel makes only keptTrials of those. Its keepers are public, and the three walks would be half of what a join costs.
+	keptTrials = 1
 	// filterWords sizes the record of addresses sent to. A false "yes" only passes over evidence.
 	filterWords = 32
 )

@@ -102,12 +102,15 @@ func (g *Group) seekAnyColour(now mono.Time, s shape, c *census) {
 	} else if g.wishes.Short {
 		short = max(short, 1)
 	}
-	if g.settled(now) || g.wishes.Kept && g.introduced() {
+	trials := maxTrials
+	if g.wishes.Kept && g.introduced() {
+		short, trials = 0, keptTrials
+	} else if g.settled(now) {
 		short = 0
 	} else if g.demand == Idle {
 		g.resumeBackoff(now, c.colours[anyColour])
 	}
-	trial := short <= 0 && self.reach == link.Hidden && self.trials < maxTrials
+	trial := short <= 0 && self.reach == link.Hidden && self.trials < trials
 	if trial {
 		short = 1
 	}

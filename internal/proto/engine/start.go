@@ -4,11 +4,11 @@ import "time"
 
 // This file has the keepers' part in a join.
 
-// linksToJoin reports whether the member needs links now to end its first join, which only neighbours can do. A newcomer that
-// wakes catches up through its keepers first. On a bad line, and above all in a tunnel, the traffic of a dozen new links
+// linksToJoin reports whether the member needs links now to end its first join, which takes neighbours unless it has entered through
+// its keepers. A newcomer that wakes catches up through those first. On a bad line, and above all in a tunnel, the traffic of a dozen new links
 // would delay the keepers' answers until the wake is over.
 func (c *Channel) linksToJoin() bool {
-	return c.settings.Joining && (c.visitor == nil || c.visitor.Current() || c.visitor.Refusal() != 0)
+	return c.settings.Joining && (c.visitor == nil || c.visitor.Current() && !c.entered || c.visitor.Refusal() != 0)
 }
 
 func (s *services) ChoosingStart() bool { return (*Channel)(s).choosingStart() }

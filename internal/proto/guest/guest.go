@@ -39,6 +39,8 @@ type Member interface {
 	ReviewIn(time.Duration)
 	// Awake reports whether the channel may use the network.
 	Awake() bool
+	// Meshed reports whether it is to have links.
+	Meshed() bool
 	Peers() []*mesh.Peer
 	// Stays reports whether a neighbour is not known to be leaving.
 	Stays(p *mesh.Peer) bool
@@ -86,6 +88,8 @@ type Guest struct {
 	notice       notice
 	asking       asking
 	starting     starting
+	// askedCrowdsKeeper is true once AwaitsList has made its call.
+	askedCrowdsKeeper bool
 	// recalls is true until it has called the keepers that a neighbour named in an earlier run.
 	recalls bool
 	// pressing is what the records' exchange was last told. At settlesAt, unless that is 0, one holder of the owed records is enough.

@@ -10,7 +10,8 @@ import (
 )
 
 // The keepers that an invite names may have handed the channel on. A newcomer that finds nobody asks them for their list, and
-// dials those who have the seats now. It takes the fleet only from a neighbour, since the channel may have another by now.
+// dials those who have the seats now. It takes the fleet from a neighbour, since the channel may have another by now, unless a keeper
+// still serves a crowd. That keeper would summon it with all the others if it heard of a better fleet.
 
 // firstAsking is how long it tries without that, which leaves most of a short wake. It asks again ever more rarely, down to rarestAsking.
 const firstAsking, rarestAsking = 500 * time.Millisecond, 5 * time.Minute
@@ -23,7 +24,7 @@ type asking struct {
 }
 
 func (g *Guest) findsNobody() bool {
-	return g.list == nil && !g.closed && len(g.config.Settings.Keepers) > 0 && g.member.Awake() && len(g.member.Peers()) == 0
+	return g.list == nil && !g.closed && len(g.config.Settings.Keepers) > 0 && g.member.Meshed() && len(g.member.Peers()) == 0
 }
 
 func (g *Guest) askingDeadline() mono.Time {
@@ -49,6 +50,20 @@ func (g *Guest) tickAsking() {
 			g.asking.calls = append(g.asking.calls, visit.FetchList(now, g.member.Calls().Sessions, k, g.dialSeats))
 		}
 	}
+}
+
+// AwaitsList reports whether the list of a keeper that serves a crowd is on its way. It asks for that once if the invite names the keeper.
+func (g *Guest) AwaitsList(from fleet.Keeper) bool {
+	if !g.askedCrowdsKeeper && g.named([]fleet.Keeper{from}) {
+		g.askedCrowdsKeeper = true
+		g.listing = append(g.listing, visit.FetchList(g.member.Now(), g.member.Calls().Sessions, from, func(_ mono.Time, list *fleet.List) {
+			if g.stopListing(); list != nil {
+				g.learn(list)
+			}
+			g.member.ReviewIn(0)
+		}))
+	}
+	return g.FetchesList() || g.Busy()
 }
 
 func (g *Guest) dialSeats(_ mono.Time, list *fleet.List) {

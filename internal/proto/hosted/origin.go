@@ -31,6 +31,8 @@ const (
 type Counter interface {
 	// Large reports whether there are so many that they follow in place of linking.
 	Large() bool
+	// EndsJoins returns that of a [visit.Guide].
+	EndsJoins() bool
 	// CoreSize returns about how many of them are to link all the same.
 	CoreSize() int
 	// Census returns the present count, and Count adds a member to it.
@@ -115,7 +117,7 @@ func (o origin) Reads() *feed.Server {
 
 func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 	if guide != nil && o.Large() {
-		guide.Crowd, guide.Members = true, o.someMembers(now)
+		guide.Crowd, guide.EndsJoins, guide.Members = true, o.EndsJoins(), o.someMembers(now)
 		guide.Epoch, guide.Census = o.steadyCensus()
 		a, size := &o.attendance, o.CoreSize()
 		guide.Core = a.core(a.awake(now, followers, len(o.Peers()), size), size)

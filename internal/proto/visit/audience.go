@@ -12,6 +12,9 @@ import (
 
 // This file has what a desk does for the members that follow in place of linking.
 
+// asNewcomer is the field of a request for the guide that comes from an [Entrance].
+const asNewcomer = 1
+
 // Audience is a keeper's channel as far as its followers are concerned.
 type Audience interface {
 	// Present takes a caller that is staying awake, so that the channel's size includes those with no links.
@@ -48,9 +51,13 @@ func (d *Desk) guide() []byte {
 }
 
 // answerForRoom puts a member of the mesh off while the keeper is short of CPU. Its return would cost a look, a read and a watch,
-// and it would link again if those were slow.
-func (d *Desk) answerForRoom(now mono.Time, request session.Request) fleet.Refusal {
+// and it would link again if those were slow. A newcomer is not put off, since its links would cost the keeper more.
+func (d *Desk) answerForRoom(now mono.Time, request session.Request, r *wire.Reader) fleet.Refusal {
 	const lateMemory = 3 * time.Second
+	if r.Len() > 0 && r.Byte() == asNewcomer {
+		d.answer(request, d.guide())
+		return 0
+	}
 	if lateAt := d.keeper.Allowance().lateAt; lateAt != 0 && now.Sub(lateAt) < lateMemory {
 		return fleet.Opening
 	}

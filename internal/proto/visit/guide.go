@@ -24,6 +24,8 @@ type Guide struct {
 	Servers KeeperSet
 	// Crowd is true if a member that has caught up is to go on following, and not to link. Room is true if the fleet can afford more that do.
 	Crowd, Room bool
+	// EndsJoins is true if a newcomer needs no links either: the seat has the channel's history, and the members are too many to list.
+	EndsJoins bool
 	// Epoch and Census are the seat's count of the members, and Members holds the addresses of some. A follower needs both once the keepers are gone.
 	Epoch   uint64
 	Census  census.Sketch
@@ -34,7 +36,7 @@ type Guide struct {
 	Joins uint64
 }
 
-const guideCrowd, guideRoom = 1, 2
+const guideCrowd, guideRoom, guideEndsJoins = 1, 2, 4
 
 // KeeperSet has a bit for each keeper of a list.
 type KeeperSet []byte
@@ -60,7 +62,7 @@ func (g *Guide) Append(b []byte) []byte {
 	if g == nil {
 		return b
 	}
-	b = append(binary.AppendUvarint(b, g.List), flag(g.Crowd)*guideCrowd|flag(g.Room)*guideRoom)
+	b = append(binary.AppendUvarint(b, g.List), flag(g.Crowd)*guideCrowd|flag(g.Room)*guideRoom|flag(g.EndsJoins)*guideEndsJoins)
 	b = append(binary.AppendUvarint(appendSized(b, g.Servers), g.Epoch), g.Census[:]...)
 	b = binary.AppendUvarint(b, uint64(len(g.Members)))
 	for _, addr := range g.Members {
@@ -74,6 +76,7 @@ func ParseGuide(raw []byte) *Guide {
 	r := wire.NewReader(raw)
 	list, flags := r.Uvarint(), r.Byte()
 	g := &Guide{List: list, Crowd: flags&guideCrowd != 0, Room: flags&guideRoom != 0, Servers: slices.Clone(r.Sized()), Epoch: r.Uvarint()}
+	g.EndsJoins = flags&guideEndsJoins != 0
 	r.Fill(g.Census[:])
 	for range r.Count(MaxGuideMembers) {
 		g.Members = append(g.Members, r.Addr())

@@ -1,0 +1,67 @@
+package visit
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+)
+
+// entrancePatience is how long a newcomer waits for keepers that are alive but busy. Its links would only add to their load.
+const entrancePatience = 10 * time.Second
+
+// Entrance is a newcomer's question whether it can join through the keepers alone, with no links. One keeper's yes is enough,
+// since it only saves time. It takes two that say no or are silent, so that a keeper which restarts sends no crowd into the mesh.
+type Entrance struct {
+	guest
+	since mono.Time
+	// So many keepers were asked. Calls holds the questions to those that have not said no.
+	calls []*session.Call
+	asked int
+	// Guide, unless nil, is that of the keeper By, which has said yes.
+	Guide []byte
+	By    fleet.Keeper
+}
+
+// NewEntrance asks some of the channel's keepers.
+func NewEntrance(now mono.Time, config Config, keepers []fleet.Keeper) *Entrance {
+	e := &Entrance{guest: guest{Config: config, due: now.Add(checkEvery)}, since: now, asked: len(keepers)}
+	for _, k := range keepers {
+		call := e.callOn(now, k, kindGuide, []byte{asNewcomer}, func(_ mono.Time, s standing, rest *wire.Reader) {
+			raw := rest.Bytes(rest.Len())
+			if guide := ParseGuide(raw); s.refusal != 0 || guide == nil || !guide.EndsJoins || !guide.Room {
+				e.calls = slices.DeleteFunc(e.calls, func(call *session.Call) bool { return call.To == session.Server(k) })
+			} else if e.Guide == nil {
+				e.Guide, e.By = raw, k
+			}
+		})
+		call.Urgent, call.Priority, e.calls = true, session.Awaited, append(e.calls, call)
+	}
+	return e
+}
+
+// Waits reports whether the newcomer should go on without links for now.
+func (e *Entrance) Waits(now mono.Time) bool {
+	noes := e.asked
+	for _, call := range e.calls {
+		noes -= int(flag(!e.Sessions.Failing(call.To)))
+	}
+	e.due = now.Add(checkEvery)
+	return now.Sub(e.since) < entrancePatience && (e.Guide != nil || noes < min(fleet.Quorum, e.asked))
+}
+
+// Cancel ends its calls.
+func (e *Entrance) Cancel() {
+	for _, call := range e.calls {
+		e.Sessions.Cancel(call)
+	}
+}
+
+// Enter begins the visit of a newcomer whom a keeper has given that guide.
+func (v *Visitor) Enter(now mono.Time, guide []byte) {
+	v.takeGuide(now, guide)
+	v.LostTouch(now)
+}
