@@ -6,7 +6,7 @@ import (
 	"kestrel.example/skein/lab/scenario"
 )
 
-// With a standing crew each member would seek about 40 links, and send over 500 packets in this time.
+// With a standing crew each member would seek about 40 links, and send over 500 packets in this time. With a few links it would send 200.
 func TestJoiningAVeryLargeKeptChannelTakesFewPackets(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Parse([]byte(`warmup = "24s"
@@ -27,7 +27,7 @@ func TestJoiningAVeryLargeKeptChannelTakesFewPackets(t *testing.T) {
 	for _, m := range r.members {
 		packets += int(m.packets)
 	}
-	if packets /= len(r.members); packets > 250 {
+	if packets /= len(r.members); packets > 100 {
 		t.Errorf("the mean member sent %d packets", packets)
 	}
 }
