@@ -41,6 +41,8 @@ type Greeting struct {
 	Purpose Purpose
 	// Cold says that, as far as the sender knows, the receiver has never sent it anything.
 	Cold bool
+	// HasFleet says that the sender knows the channel's keepers.
+	HasFleet bool
 	// Resume, unless zero, is the receiver's ID of a link that has gone quiet. If the receiver still
 	// has that link, no new one is wanted.
 	Resume ID
@@ -52,7 +54,7 @@ func (g *Greeting) encode() []byte {
 	b = binary.BigEndian.AppendUint64(b, g.Instance)
 	b = binary.BigEndian.AppendUint64(b, g.Serial)
 	b = appendID(appendID(b, g.Link), g.Resume)
-	b = append(b, g.State.bits(), byte(g.Purpose), flag(g.Cold, 1))
+	b = append(b, g.State.bits(), byte(g.Purpose), flag(g.Cold, 1)|flag(g.HasFleet, 2))
 	b = append(wire.AppendAddr(b, g.To), g.Dialect.Lowest, g.Dialect.Highest)
 	b = binary.BigEndian.AppendUint32(b, uint32(g.Dialect.Features))
 	b = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(b, uint16(g.Folder)), g.Port)
@@ -69,7 +71,8 @@ func parseGreeting(data []byte) (g Greeting, ok bool) {
 	if g.Purpose = Purpose(r.Byte()); g.Purpose > Fetch {
 		g.Purpose = Fill
 	}
-	g.Cold, g.To = r.Byte()&1 != 0, r.Addr()
+	flags := r.Byte()
+	g.Cold, g.HasFleet, g.To = flags&1 != 0, flags&2 != 0, r.Addr()
 	lowest := uint8(1) // which has a zero here, or nothing
 	if r.Len() > 0 {
 		lowest = max(1, r.Byte())

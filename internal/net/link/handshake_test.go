@@ -105,7 +105,7 @@ func TestGreetingOfALaterVersionIsRead(t *testing.T) {
 	later[55], later[56] = 200, 0xff // a purpose and flags
 	hello, _, _ := keys.newHandshake(entropy(1), true).write(helloHeader(), ann, later)
 	want := dialler
-	want.Purpose = Fill
+	want.Purpose, want.HasFleet = Fill, true
 	if h, ok := keys.ReadHello(entropy(2), hello); !ok || h.Greeting != want || !proves(keys, hello) {
 		t.Errorf("it reads as %+v", h.Greeting)
 	}

@@ -46,22 +46,23 @@ func (g *Group) detach() {
 	n.deadlines.Remove(&g.deadline)
 }
 
-// Knocker returns the member whose hello for the group is in a packet, even if the group sleeps, or 0.
-func (g *Group) Knocker(packet []byte) link.MemberID {
+// Knocker returns the member whose hello for the group is in a packet, even if the group sleeps, or 0. It also returns whether that
+// says that it has the fleet.
+func (g *Group) Knocker(packet []byte) (id link.MemberID, hasFleet bool) {
 	switch {
 	case len(packet) == 0:
 	case link.Kind(packet[0]) == link.KindBatch:
 		for inner := range link.Batched(packet) {
-			if id := g.Knocker(inner); id != 0 {
-				return id
+			if id, hasFleet := g.Knocker(inner); id != 0 {
+				return id, hasFleet
 			}
 		}
 	case link.Kind(packet[0]) == link.KindHello && link.TagOf(packet) == g.keys.Tag:
 		if opened, ok := g.keys.ReadHello(g.node.entropy, slices.Clone(packet)); ok && opened.Instance != g.node.instance {
-			return g.idOf(&opened.Greeting)
+			return g.idOf(&opened.Greeting), opened.HasFleet
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // MayKnock is false for most packets that are no group's knock, and takes no work.

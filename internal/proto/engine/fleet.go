@@ -53,7 +53,7 @@ func (s *services) DropFleet() {
 	s.visitor.Sleep(s.Now())
 	(*Channel)(s).stopFeeding()
 	s.layover.Remove()
-	s.visitor, s.herald = nil, visit.Herald{}
+	s.visitor, s.herald, s.group.HasFleet = nil, visit.Herald{}, false
 	(*Channel)(s).stay()
 	s.StatusChanged()
 }
@@ -102,6 +102,7 @@ func (v *visited) Conceded() bool { return v.herald.Conceded(v.Now()) }
 
 // ShowFleet tells the channel's roll and its neighbours of its list.
 func (c *Channel) ShowFleet() {
+	c.group.HasFleet = true
 	c.roll.SetFleet(c.now(), c.Fleet(), c.id)
 	c.tellFleet()
 }

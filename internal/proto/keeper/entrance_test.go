@@ -48,6 +48,10 @@ func TestKeepersEndTheJoinsOfACrowdAndAreNotNeededAfterwards(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	members, history := w.keptCrowd()
+	if followers := slices.DeleteFunc(slices.Clone(members), member.linked); len(followers) < len(members)/3 {
+		t.Errorf("with no introducer only %d of %d members follow", len(followers), len(members))
+	}
+
 	first, meshPackets := w.nodes[len(w.nodes)-1].addr.Addr().Next(), 0
 	w.drop(func(p packet) bool {
 		if !p.from.Addr().Less(first) && !session.Owns(p.data) {
