@@ -115,7 +115,7 @@ func (f *front) readPackets() {
 
 func (f *front) serve(datagrams []udp.Datagram, waited time.Duration) {
 	f.waited.Store(int64(waited))
-	f.turn(datagrams, waited > longWait)
+	f.turn(datagrams, waited)
 	f.waited.Store(0)
 }
 
@@ -126,7 +126,7 @@ func (f *front) awaitMail() {
 	for {
 		select {
 		case <-f.group.stopping:
-			f.turn(nil, false)
+			f.turn(nil, 0)
 			return
 		case <-f.stirred:
 		case <-f.timer.C:
@@ -161,7 +161,7 @@ func (f *front) takeMail() (mail []func(mono.Time)) {
 }
 
 // turn handles the mail and some packets, and sends all that is due.
-func (f *front) turn(datagrams []udp.Datagram, behind bool) {
+func (f *front) turn(datagrams []udp.Datagram, waited time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	g := f.group
@@ -170,11 +170,11 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 	for _, call := range f.takeMail() {
 		call(now)
 	}
-	cameAt := now.Add(-f.lag())
+	cameAt := now.Add(-waited)
 	f.cameAt = cameAt
-	f.reportDelay(now, len(datagrams))
+	f.reportDelay(now, len(datagrams), waited)
 	for _, d := range datagrams {
-		f.receive(now, d, behind)
+		f.receive(now, d, waited > longWait)
 	}
 	for _, job := range f.jobs.Take() {
 		g.handshakes <- func() { // never waits: the endpoints together have no more greetings than it holds
@@ -200,14 +200,14 @@ func (f *front) turn(datagrams []udp.Datagram, behind bool) {
 
 // reportDelay follows a read of so many packets. A small socket drops packets before they have waited long, so the
 // time for which it has not been empty counts too.
-func (f *front) reportDelay(now mono.Time, packets int) {
+func (f *front) reportDelay(now mono.Time, packets int, waited time.Duration) {
 	if packets == 0 {
 		return
 	}
 	if packets < fullBatch {
 		f.drainedAt = now
 	}
-	f.endpoint.Waited(now, max(f.lag(), now.Sub(f.drainedAt), f.group.inbox.wait(light)/engineSlack))
+	f.endpoint.Waited(now, max(waited, now.Sub(f.drainedAt), f.group.inbox.callsWait()/engineSlack))
 }
 
 func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {

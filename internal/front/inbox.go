@@ -23,6 +23,8 @@ const (
 	light
 	deposits
 	backlogs
+	// reminders holds the calls back that cost next to nothing, such as a follower's for the next bundle.
+	reminders
 	// ofLinks also holds all packets that have no other class.
 	ofLinks
 	linkHellos
@@ -32,9 +34,13 @@ const (
 // shares says how many items of each class the engine takes in one step. So while it is behind, each class gets that share, and
 // a light request waits for at most one step's worth of the others. What only a keeper can serve gets more than links, which any
 // member can. A backlog's page or a link's hello costs as much as twenty other items.
-var shares = [classes]int{ofFleet: 32, light: 64, deposits: 32, backlogs: 2, ofLinks: 24, linkHellos: 1}
+var shares = [classes]int{ofFleet: 32, light: 64, deposits: 32, backlogs: 2, reminders: 256, ofLinks: 24, linkHellos: 1}
 
 const (
+	// In a step with no deposits, backlogs get one more item for each sparePerBacklog that the light calls and deposits leave of their shares.
+	sparePerBacklog = 8
+	// Backlogs may wait backlogSlack times as long as other calls before the keeper counts as behind.
+	backlogSlack = 2
 	// A class holds up to room items, of up to roomBytes together. Up to noteRoom notes wait beside them.
 	room, roomBytes, noteRoom = 1 << 14, 32 << 20, 1 << 14
 	// From a wait of shedFirst the requests of the lowest visit.Rank are postponed, and at shedAll all are. So the wait settles where as many
@@ -85,7 +91,7 @@ func newInbox() *inbox {
 func (in *inbox) putDatagram(d udp.Datagram, packet []byte, ofKeeper bool) {
 	opensLink := len(packet) > 0 && link.Kind(packet[0]) == link.KindHello
 	switch {
-	case opensLink && !ofKeeper && in.longestWait() > longWait/2:
+	case opensLink && !ofKeeper && max(in.longestWait(), in.wait(backlogs)/backlogSlack) > longWait/2:
 		in.dropped.Add(1)
 	case opensLink:
 		in.put(linkHellos, item{datagram: d})
@@ -105,7 +111,13 @@ func (in *inbox) putRequest(c class, r session.Request) bool {
 }
 
 // putCall takes a stream's call for more bytes. There is always room, since a stream has only a few at a time.
-func (in *inbox) putCall(call func(mono.Time)) { in.put(backlogs, item{call: call}) }
+func (in *inbox) putCall(effort session.Effort, call func(mono.Time)) {
+	if effort == session.Slight {
+		in.put(reminders, item{call: call})
+	} else {
+		in.put(backlogs, item{call: call})
+	}
+}
 
 func (in *inbox) put(c class, i item) bool {
 	in.mu.Lock()
@@ -155,8 +167,12 @@ func (in *inbox) take(work *Work) bool {
 	defer in.mu.Unlock()
 	work.Notes, in.notes = in.notes, work.Notes[:0]
 	now := time.Now()
+	step := shares
+	if len(in.queues[deposits]) == 0 {
+		step[backlogs] += (shares[deposits] + max(shares[light]-len(in.queues[light]), 0)) / sparePerBacklog
+	}
 	for c := range classes {
-		for taken := 0; taken < shares[c] && len(in.queues[c]) > 0; {
+		for taken := 0; taken < step[c] && len(in.queues[c]) > 0; {
 			switch i := in.pop(c); {
 			case c >= ofLinks && now.Sub(i.since) >= staleAfter:
 				in.dropped.Add(1)
@@ -207,6 +223,11 @@ func (in *inbox) wait(c class) (longest time.Duration) {
 		return longest
 	}
 	return max(longest, time.Since(in.queues[c][0].since))
+}
+
+// callsWait returns for how long the calls that a wake makes have waited.
+func (in *inbox) callsWait() time.Duration {
+	return max(in.wait(light), in.wait(backlogs)/backlogSlack)
 }
 
 // longestWait leaves out the two classes that are meant to wait.

@@ -64,7 +64,7 @@ func (w *Way) await(ctx context.Context, next time.Time) bool {
 				return true
 			}
 		case <-w.active:
-			if w.hunts.note(w.node.Troubled()); w.hunts.troubled() && w.hunts.due() {
+			if w.hunts.note(!w.holds(w.silence.explained) && w.node.Troubled()); w.hunts.troubled() && w.hunts.due() {
 				return true
 			}
 		case <-w.stirred:

@@ -16,12 +16,17 @@ const tryLength, doubtAfter = 100 * time.Millisecond, 3
 // overloaded, probes and dials would only add to that.
 const serverProof = 2 * time.Minute
 
+// busyProof is how long a keeper's word that it is busy explains any silence.
+const busyProof = time.Minute
+
 // silence notices from a node's own traffic that its way may be shut. Servers are counted apart, since members in
 // the same office answer through any firewall.
 type silence struct {
 	anybody, servers tries
 	// sentAt is when the node last sent anything. Tries of servers count from provenUntil on.
 	sentAt, provenUntil mono.Time
+	// busyUntil is until when that word holds.
+	busyUntil mono.Time
 	// broken is true if any packet has come since the last search began.
 	broken bool
 }
@@ -52,6 +57,9 @@ func (s *silence) heard(packet []byte) {
 	if s.anybody, s.broken = (tries{}), true; fromServer(packet) {
 		s.servers, s.provenUntil = tries{}, s.sentAt.Add(serverProof)
 	}
+	if session.IsBusy(packet) {
+		s.busyUntil = s.sentAt.Add(busyProof)
+	}
 }
 
 func fromServer(packet []byte) bool {
@@ -60,4 +68,8 @@ func fromServer(packet []byte) bool {
 	return echo || kind == link.KindChallenge || kind == link.KindRoster || kind == kindAnswer || session.Owns(packet)
 }
 
-func (s *silence) doubted() bool { return max(s.anybody.count, s.servers.count) >= doubtAfter }
+func (s *silence) explained() bool { return s.sentAt < s.busyUntil }
+
+func (s *silence) doubted() bool {
+	return max(s.anybody.count, s.servers.count) >= doubtAfter && !s.explained()
+}

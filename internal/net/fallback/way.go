@@ -188,7 +188,7 @@ func (w *Way) Doubt() {
 func (w *Way) Stir() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.silence.provenUntil = 0
+	w.silence.provenUntil, w.silence.busyUntil = 0, 0
 	w.stirred.raise()
 }
 

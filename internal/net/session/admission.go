@@ -57,6 +57,12 @@ var (
 	price     = [priorities]float64{Routine: 1, Awaited: 1, Sending: 0.125}
 )
 
+// rank is 0 for a routine caller that has just come, and nears 1 as it waits.
+func (c Claim) rank() float64 {
+	seniority := c.Age + headStart[c.Priority]
+	return float64(seniority) / float64(halfwayAge+seniority)
+}
+
 // admission is the state of that limit. The zero value has none.
 type admission struct {
 	// told is true once Waited has been called.
@@ -134,17 +140,17 @@ func (e *Endpoint) room(now mono.Time, hello []byte) float64 {
 }
 
 // admits reports whether a session may begin, and counts it if so. The claim is nil for a hello that is no knock.
-func (a *admission) admits(now mono.Time, room float64, c *claim) bool {
-	seniority, cost := time.Duration(0), price[Routine]
+func (a *admission) admits(now mono.Time, room float64, c *Claim) bool {
+	rank, cost := 0.0, price[Routine]
 	if c != nil {
-		seniority, cost = c.age+headStart[c.priority], price[c.priority]
+		rank, cost = c.rank(), price[c.Priority]
 	} else if a.knocks >= knocksPerHello {
-		seniority = headStart[Sending]
+		rank = Claim{Priority: Sending}.rank()
 	}
 	if a.level-1/a.burst() < fullEnough {
 		a.takenAt = now
 	}
-	if room-cost/a.burst() < fullEnough*float64(halfwayAge)/float64(halfwayAge+seniority) {
+	if room-cost/a.burst() < fullEnough*(1-rank) {
 		return false
 	}
 	if a.level, a.knocks = a.level-cost/a.burst(), a.knocks+1; c == nil {
@@ -155,9 +161,9 @@ func (a *admission) admits(now mono.Time, room float64, c *claim) bool {
 }
 
 // book returns how long a caller that was refused is to stay away. Chance, from 0 to 1, spreads out those that get the longest pause.
-func (a *admission) book(now mono.Time, c claim, chance float64) time.Duration {
-	turn, rate := &a.bookedUntil[c.priority], max(a.admitRate.Rate(now, ratesMemory), leastRate)
-	*turn = min(max(*turn, now).Add(mono.Seconds(price[c.priority]/rate/overbooking)), now.Add(longestPause))
-	longest := min(max(2*c.age, firstPause), longestPause)
+func (a *admission) book(now mono.Time, c Claim, chance float64) time.Duration {
+	turn, rate := &a.bookedUntil[c.Priority], max(a.admitRate.Rate(now, ratesMemory), leastRate)
+	*turn = min(max(*turn, now).Add(mono.Seconds(price[c.Priority]/rate/overbooking)), now.Add(longestPause))
+	longest := min(max(2*c.Age, firstPause), longestPause)
 	return max(min(turn.Sub(now), longest-time.Duration(chance*float64(longest/2))), shortestPause)
 }

@@ -66,12 +66,32 @@ func TestACallerThatIsToldToWaitIsSilentAndTakesItsServerForAlive(t *testing.T) 
 		t.Errorf("it has sent %d packets, and is queued: %v", len(l.sent[phone]), l.ends[phone].Queued(l.now, to))
 	}
 	l.ends[phone].Call(l.now, &Call{To: to, Priority: Sending, Done: func(mono.Time, []byte) {}})
-	if l.run(10*time.Millisecond, nil); len(l.sent[phone]) != 3 {
+	if l.run(10*time.Millisecond, nil); len(l.sent[phone]) != 4 {
 		t.Errorf("a send has made that %d packets", len(l.sent[phone]))
 	}
-	l.loss = 1
-	if l.run(longestPause, nil); l.ends[phone].Queued(l.now, to) || !l.ends[phone].Failing(to) {
-		t.Error("it still waits for a server that has died")
+}
+
+func TestACallerThatWaitsInLineFindsOutThatItsServerHasDied(t *testing.T) {
+	for priority, limit := range map[Priority]time.Duration{Sending: time.Second, Routine: firstPause + busyMemory + longestPause + time.Second} {
+		l, to := busyLine()
+		l.ends[phone].Call(l.now, &Call{To: to, Priority: priority, Done: func(mono.Time, []byte) {}})
+		l.run(100*time.Millisecond, nil)
+		l.loss = 1
+		if l.run(limit, nil); l.ends[phone].Queued(l.now, to) || !l.ends[phone].Failing(to) {
+			t.Errorf("a call of priority %d still waits", priority)
+		}
+	}
+}
+
+func TestOneBusyServerMakesACallerPatientWithTheOthers(t *testing.T) {
+	l, to := busyLine()
+	silent := Server{l.ends[phone].self.key, addrs[server]}
+	l.ends[phone].config.Silent = func(Server) { t.Error("it asks who has replaced the server") }
+	for _, server := range []Server{to, silent} {
+		l.ends[phone].Call(l.now, &Call{To: server, Urgent: true, Done: func(mono.Time, []byte) {}})
+	}
+	if l.run(firstPause/2, nil); len(l.sent[phone]) > 7 || l.ends[phone].Failing(silent) {
+		t.Errorf("it has sent %d packets, and the other fails: %v", len(l.sent[phone]), l.ends[phone].Failing(silent))
 	}
 }
 
@@ -106,7 +126,7 @@ func TestACallerReachesAServerThatDropsKnocks(t *testing.T) {
 		l.ends[phone].Call(l.now, &Call{To: to, Early: 1, Urgent: true, Done: func(mono.Time, []byte) { answered = true }})
 		if queued {
 			l.run(time.Second, nil)
-			limit = longestPause
+			limit = firstPause + 2*longestPause
 		}
 		l.start(server)
 		send := l.ends[phone].config.Send

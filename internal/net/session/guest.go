@@ -137,7 +137,7 @@ func (e *Endpoint) overloaded(now mono.Time) bool {
 }
 
 // receiveHello takes the claim of a knock, or nil.
-func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte, c *claim) {
+func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte, c *Claim) {
 	mark := fingerprintOf(packet)
 	switch g, pending := e.guests[mark.session], e.greetings[mark.session]; {
 	case g != nil:

@@ -28,14 +28,19 @@ const (
 	knockOverhead = 4 + tagSize
 	busySize      = idEnd + 2 + tagSize
 	ageUnit       = 100 * time.Millisecond
-	// A caller that has waited for longestWait goes on knocking, but no longer tells its node that its turn will come.
+	// A node takes all its servers for busy until busyMemory after the last pause that one has asked for. A crowd that overloads one keeper
+	// overloads the others too, and most of them cannot even say so at first.
+	busyMemory = 10 * time.Second
+	// A session then ends only after busySlack times the usual silence, since the next one would have to wait in line.
+	busySlack = 4
+	// A caller that has waited for longestWait no longer trusts that its turn will come.
 	longestWait = 3 * time.Minute
 )
 
-// claim is a caller's word on who waits for it, and since when.
-type claim struct {
-	priority Priority
-	age      time.Duration
+// Claim is a caller's word on who waits for it, and since when.
+type Claim struct {
+	Priority Priority
+	Age      time.Duration
 }
 
 func tagOf(server wire.Key, kind byte, hello, fields []byte) []byte {
@@ -44,8 +49,8 @@ func tagOf(server wire.Key, kind byte, hello, fields []byte) []byte {
 	return mac.Sum(nil)[:tagSize]
 }
 
-func knockOf(server wire.Key, hello []byte, c claim) []byte {
-	fields := binary.BigEndian.AppendUint16([]byte{hello[0], byte(c.priority)}, uint16(min(c.age/ageUnit, math.MaxUint16)))
+func knockOf(server wire.Key, hello []byte, c Claim) []byte {
+	fields := binary.BigEndian.AppendUint16([]byte{hello[0], byte(c.Priority)}, uint16(min(c.Age/ageUnit, math.MaxUint16)))
 	return slices.Concat([]byte{kindKnock}, hello[1:], fields, tagOf(server, kindKnock, hello, fields))
 }
 
@@ -62,12 +67,12 @@ func (e *Endpoint) receiveKnock(now mono.Time, from netip.AddrPort, packet []byt
 		e.receiveHello(now, from, hello, nil)
 		return
 	}
-	e.receiveHello(now, from, hello, &claim{min(Priority(fields[1]), Sending), time.Duration(binary.BigEndian.Uint16(fields[2:])) * ageUnit})
+	e.receiveHello(now, from, hello, &Claim{min(Priority(fields[1]), Sending), time.Duration(binary.BigEndian.Uint16(fields[2:])) * ageUnit})
 }
 
 // sayBusy tells the caller of a knock when to come back.
-func (e *Endpoint) sayBusy(now mono.Time, to netip.AddrPort, hello []byte, c claim) {
-	chance := float64(hello[len(hello)-1]+byte(c.age/ageUnit)*97) / 256 // a hello ends in a tag, and may come several times
+func (e *Endpoint) sayBusy(now mono.Time, to netip.AddrPort, hello []byte, c Claim) {
+	chance := float64(hello[len(hello)-1]+byte(c.Age/ageUnit)*97) / 256 // a hello ends in a tag, and may come several times
 	fields := binary.BigEndian.AppendUint16(nil, uint16(e.admission.book(now, c, chance)/time.Millisecond))
 	e.config.Send(to, slices.Concat([]byte{kindBusy}, hello[1:idEnd], fields, tagOf(e.self.key, kindBusy, hello, fields)))
 }
@@ -82,37 +87,61 @@ func (c *caller) receiveBusy(now mono.Time, packet []byte) {
 	if !hmac.Equal(tag, tagOf(c.server.Key, kindBusy, d.hello, fields)) {
 		return
 	}
-	// Knocks go singly from now on, so it takes twice as many to show that the server has failed.
-	d.queued, d.rests, d.failing, d.tries = true, true, false, -eagerHellos
+	d.understood, d.rests, d.failing, d.tries, d.silences = true, true, false, 0, 0
 	d.againAt = now.Add(min(time.Duration(binary.BigEndian.Uint16(fields))*time.Millisecond, longestPause))
 	if d.ticketUntil != 0 { // the server has not read the ticket
 		d.ticketUntil = d.againAt.Add(ticketPatience)
 	}
-	c.endpoint.touch(&c.timer)
+	e := c.endpoint
+	e.busyUntil = max(e.busyUntil, d.againAt.Add(busyMemory))
+	for _, other := range e.callers {
+		other.dial.failing = other.dial.failing && !other.waitsInLine(now)
+	}
+	e.touch(&c.timer)
+}
+
+// waitsInLine reports whether the caller takes its server's silence for overload. One that brings a message does not,
+// since its author may have to turn to the neighbours.
+func (c *caller) waitsInLine(now mono.Time) bool {
+	if c.stream != nil || len(c.calls) == 0 || now >= c.endpoint.busyUntil {
+		return false
+	}
+	claim := c.claim(now)
+	return claim.Priority < Sending && claim.Age < longestWait
+}
+
+// knockPatiently is greet's end for a caller that waits in line. Its pauses double, and no silence makes its server fail.
+func (c *caller) knockPatiently(now mono.Time) {
+	d := &c.dial
+	d.silences++
+	wait := min((timeoutFor(c.endpoint.trip)+2*c.endpoint.stall)<<min(d.silences+1, 10), longestPause)
+	c.sendHello(now, d.understood && d.silences <= eagerHellos || d.silences%2 == 1)
+	d.sentAt, d.againAt = now, now.Add(c.jittered(wait, d.silences))
 }
 
 // claim returns that of the calls that wait. There must be one.
-func (c *caller) claim(now mono.Time) claim {
+func (c *caller) claim(now mono.Time) Claim {
 	highest := slices.MaxFunc(c.calls, func(a, b *Call) int { return int(a.Priority) - int(b.Priority) })
-	return claim{highest.Priority, now.Sub(c.calls[0].madeAt)}
+	return Claim{highest.Priority, now.Sub(c.calls[0].madeAt)}
 }
 
-// sendHello sends one copy or two. Single ones take turns at being a knock, until the server has shown that it knows those.
-func (c *caller) sendHello(now mono.Time, copies int) {
-	d, e := &c.dial, c.endpoint
-	claim := c.claim(now)
-	d.priority = claim.priority
-	for i := range copies {
-		packet := d.hello
-		if knocks := d.queued || i == 1 || copies == 1 && d.tries%2 == 1; knocks && !e.serves() {
-			packet = knockOf(c.server.Key, d.hello, claim)
-		}
-		e.config.Send(c.server.Addr, packet)
+// sendHello sends one copy. A keeper does not knock at its siblings.
+func (c *caller) sendHello(now mono.Time, knocks bool) {
+	d, e, claim := &c.dial, c.endpoint, c.claim(now)
+	switch d.priority = claim.Priority; {
+	case d.state == nil:
+	case knocks && !e.serves():
+		e.config.Send(c.server.Addr, knockOf(c.server.Key, d.hello, claim))
+	default:
+		e.config.Send(c.server.Addr, d.hello)
 	}
 }
 
-// Queued reports whether a server has said that it is busy, and when to come back. It is alive then, and will get to the calls.
+// Queued reports whether the calls to a server wait for their turn, since it or another server has said that it is busy.
 func (e *Endpoint) Queued(now mono.Time, server Server) bool {
 	c := e.callers[server]
-	return c != nil && c.dial.queued && len(c.calls) > 0 && now.Sub(c.calls[0].madeAt) < longestWait
+	return c != nil && c.waitsInLine(now)
 }
+
+// IsBusy reports whether a packet is a server's word that it is busy.
+func IsBusy(packet []byte) bool { return len(packet) == busySize && packet[0] == kindBusy }

@@ -134,7 +134,7 @@ func (n *network) serve(now mono.Time, r Request) {
 		r.Answer(make([]byte, binary.BigEndian.Uint32(r.Body)))
 		return
 	}
-	if r.Busy(now) > 0 {
+	if r.Busy(now, Claim{}) {
 		r.Answer([]byte("busy"))
 		return
 	}

@@ -3,7 +3,6 @@ package session
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -43,13 +42,10 @@ func (e *Endpoint) SetBudget(rate float64) { e.server.SetBudget(rate) }
 // SetFlushLimit is [transfer.Server.SetFlushLimit].
 func (e *Endpoint) SetFlushLimit(cells uint64) { e.server.SetFlushLimit(cells) }
 
-// Busy returns zero if the endpoint can afford to answer the request with a stream. Otherwise it returns how long the
-// caller should stay away. A remote request must use [Request.Do].
-func (r Request) Busy(now mono.Time) time.Duration {
-	if g := r.guest; g.streams != nil && g.streams.Full() {
-		return time.Second
-	}
-	return r.guest.endpoint.server.Busy(now)
+// Busy reports whether the endpoint cannot afford a stream for a caller with that claim. A remote request must use [Request.Do].
+func (r Request) Busy(now mono.Time, claim Claim) bool {
+	g := r.guest
+	return g.streams != nil && g.streams.Full() || g.endpoint.server.Busy(now, claim.rank())
 }
 
 // Stream answers the request with the bytes of a source, which it closes when the stream is over. A later Answer stops

@@ -35,8 +35,20 @@ func (r Request) Do(now mono.Time, use func(now mono.Time, local Request)) {
 }
 
 // Back is the reverse of Do. Code that runs inside the endpoint, such as a stream's source, uses it to have a function run as an
-// input of the node's engine. Functions run later, in order, and are dropped only if the node closes.
-func (r Request) Back(call func(now mono.Time)) { r.guest.endpoint.config.Back(call) }
+// input of the node's engine. Functions run later, those of one effort in order, and are dropped only if the node closes.
+func (r Request) Back(effort Effort, call func(now mono.Time)) {
+	r.guest.endpoint.config.Back(effort, call)
+}
+
+// Effort says what such a function will probably cost the engine.
+type Effort uint8
+
+const (
+	// Slight is for one that does next to nothing.
+	Slight Effort = iota
+	// Heavy is for one that reads a chunk of a log.
+	Heavy
+)
 
 func (r Request) answerRemotely(answer []byte) {
 	r.Do(0, func(_ mono.Time, local Request) {

@@ -95,8 +95,8 @@ type Config struct {
 	Silent func(Server)
 	// Lag, unless nil, returns how late the node reads its packets. So long a silence is not the server's.
 	Lag func() time.Duration
-	// Back, unless nil, takes the functions of [Request.Back]. It must not run them before it returns.
-	Back func(func(now mono.Time))
+	// Back, unless nil, takes the arguments of [Request.Back]. It must not run the function before it returns.
+	Back func(Effort, func(now mono.Time))
 	// Shares, if over 1, is the number of endpoints among which one server divides its callers. Each takes that share of the server's limits.
 	Shares int
 	// Room, unless nil, returns how many more bytes the sinks of the node's reads can take. Each Flush asks it while a session has reads.
@@ -133,6 +133,8 @@ type Endpoint struct {
 	unsent int
 	// trip is the round trip that a caller last had, which is the best guess for a new one.
 	trip time.Duration
+	// busyUntil is until when it takes its servers for busy.
+	busyUntil mono.Time
 	// stall is what SetStall was last told.
 	stall time.Duration
 	// discarded is what OnDiscard was given, or nil.

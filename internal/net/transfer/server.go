@@ -16,7 +16,8 @@ const (
 	turnTime, leastTurn, sharedTurn = 20 * time.Millisecond, 2, 16
 	// budgetBurst is how much unused budget a server saves up. It makes up for timers that fire late.
 	budgetBurst = 5 * time.Millisecond
-	// A server refuses new readers when each would get under leastShare bytes a second, but it always takes leastReaders.
+	// A server refuses a reader of the lowest rank when each would get under leastShare bytes a second, but it always takes leastReaders.
+	// For the highest rank it has twice as many places.
 	leastShare, leastReaders = 512 << 10, 4
 	// longestWait is how long a sender may wait for its turn before the server counts as overloaded.
 	longestWait = 500 * time.Millisecond
@@ -84,16 +85,11 @@ func (s *Server) Charge(now mono.Time, bytes int) {
 	}
 }
 
-// Busy returns zero if the server can afford another reader. Otherwise it returns how long that reader should stay away.
-func (s *Server) Busy(now mono.Time) time.Duration {
-	if s.budget.Rate == 0 {
-		return 0
-	}
-	crowded := len(s.backlogged) >= max(leastReaders, int(s.budget.Rate/leastShare))
-	if crowded || overdue(now, s.fresh) {
-		return 2 * longestWait
-	}
-	return 0
+// Busy reports whether the server cannot afford another reader of a rank from 0 to 1. While readers compete, those of
+// the higher ranks keep the places of the lower ones filled.
+func (s *Server) Busy(now mono.Time, rank float64) bool {
+	places := int(max(leastReaders, s.budget.Rate/leastShare) * (1 + rank))
+	return s.budget.Rate > 0 && (len(s.backlogged) >= places || overdue(now, s.fresh))
 }
 
 func overdue(now mono.Time, queue []*Sender) bool {

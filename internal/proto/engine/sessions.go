@@ -43,7 +43,7 @@ func (n *Node) sessions() *session.Endpoint {
 		n.endpoint = session.New(session.Config{
 			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag, Room: n.intake.Room,
 			Send: func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
-			Back: func(call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
+			Back: func(_ session.Effort, call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
 		})
 		if n.config.Server {
 			n.endpoint.Tickets = new(session.TicketKeys)

@@ -27,6 +27,8 @@ type holder struct {
 	// It is not asked before restUntil. Busy is true if that is because it has said so.
 	restUntil mono.Time
 	busy      bool
+	// turnedAway counts how often it has said so since it last sent bytes.
+	turnedAway int
 	// refusals counts those since it named its heads. Once it is dismissed, it is not asked for news until it names them again.
 	refusals  int
 	dismissed bool
@@ -44,6 +46,9 @@ func (r *Reader) Named(now mono.Time, keeper fleet.Keeper, heads []wire.ID) {
 	h := r.keeper(keeper)
 	if h.askAt <= now {
 		h.askAt = now.Add(r.config.Sessions.Trip())
+	}
+	if h.busy && r.Urgent { // the app may only just have begun to wait
+		h.restUntil = min(h.restUntil, now.Add(longRest))
 	}
 	h.heads, h.asked, h.refusals, h.dismissed = heads, nil, 0, false
 	r.due = min(r.due, now)
@@ -153,6 +158,8 @@ type Refusal struct {
 const (
 	// A keeper that is busy is left alone for shortRest if the app waits, and otherwise for longRest.
 	shortRest, longRest = 300 * time.Millisecond, 1500 * time.Millisecond
+	// Each further refusal adds a restGrowth-th of that, up to longestRest. So a crowd that waits long asks rarely.
+	restGrowth, longestRest = 4, 8 * time.Second
 	// maxRefusals is how often in a row a passing refusal is waited out.
 	maxRefusals = 4
 	// refusedRest is for how long a keeper that has refused is not followed.
@@ -177,10 +184,8 @@ func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
 		r.dropHolder(h)
 	case why.Busy && d.slice != nil:
 		h.busy, h.restUntil = true, now.Add(sliceRest)
-	case why.Busy && r.Urgent:
-		h.busy, h.restUntil = true, now.Add(shortRest)
 	case why.Busy:
-		h.busy, h.restUntil = true, now.Add(longRest)
+		h.busy, h.restUntil, h.turnedAway = true, now.Add(r.restFor(h)), h.turnedAway+1
 	case h.mirror:
 		r.mirrorRefused(now, h, why)
 	case why.Passing && h.refusals < maxRefusals:
@@ -188,6 +193,15 @@ func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
 	default:
 		h.dismissed, r.followAt = true, now.Add(refusedRest)
 	}
+}
+
+// restFor returns for how long to leave a busy holder alone.
+func (r *Reader) restFor(h *holder) time.Duration {
+	rest := longRest
+	if r.Urgent {
+		rest = shortRest
+	}
+	return min(rest+rest*time.Duration(h.turnedAway)/restGrowth, longestRest)
 }
 
 // finished ends a read whose stream has ended.

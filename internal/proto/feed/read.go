@@ -56,7 +56,7 @@ func (d *read) leads() bool { return d.slice == nil || d.slice == d.reader.slice
 func (d *read) Write(now mono.Time, p []byte) {
 	r := d.reader
 	d.heardAt, d.holder.heardAt, d.atEnd, r.failed = now, now, false, false
-	d.flows = true
+	d.flows, d.holder.turnedAway = true, 0
 	r.config.Intake.total += len(p)
 	r.config.Intake.arrived.Add(now, rateMemory, float64(len(p)))
 	err := d.decoder.write(p, func(kind frameKind, content []byte) error { return d.takeFrame(now, kind, content) })

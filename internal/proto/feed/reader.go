@@ -374,6 +374,9 @@ func (r *Reader) newRead(now mono.Time, h *holder) *read {
 
 func (r *Reader) call(now mono.Time, d *read, q *Request) {
 	d.once, q.Guided, q.Frugal = q.Once, r.config.Note != nil, r.Frugal
+	if q.Claim.Age = r.Lag(now); r.Urgent {
+		q.Claim.Priority = session.Awaited
+	}
 	d.call = r.config.Call(now, d.holder.Keeper, q.Append(nil), d, func(now mono.Time, why Refusal) { r.refused(now, d, why) })
 }
 

@@ -3,8 +3,10 @@ package feed
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
 )
 
 // The bounds of the lists in a request.
@@ -13,7 +15,10 @@ const (
 	maxWanted, maxLandmarks = 256, 256
 )
 
-const flagOnce, flagGuided, flagFrugal = 1, 8, 16
+const flagOnce, flagGuided, flagFrugal, flagAwaited = 1, 8, 16, 32
+
+// longestAge bounds the age in a request, which is in seconds.
+const longestAge = time.Hour
 
 // Request is a reader's position, and what else it wants. A server ignores fields that follow those that it knows.
 type Request struct {
@@ -43,6 +48,8 @@ type Request struct {
 	Through uint64
 	// Partial describes the start of a long bundle that the reader has.
 	Partial Partial
+	// Claim ranks the read at a busy server. Its age is for how long the reader has been behind.
+	Claim session.Claim
 }
 
 // Partial is the start of a bundle. Holders may store a bundle in different forms, so Sum shows whether the bytes are the server's.
@@ -76,12 +83,15 @@ func (q *Request) Append(b []byte) []byte {
 		b = binary.BigEndian.AppendUint32(b, hash)
 	}
 	b = wire.AppendIDs(wire.AppendIDs(b, q.Wanted), q.Landmarks)
-	flags := flagIf(q.Once, flagOnce) | flagIf(q.Guided, flagGuided) | flagIf(q.Frugal, flagFrugal)
+	flags := flagIf(q.Once, flagOnce) | flagIf(q.Guided, flagGuided) | flagIf(q.Frugal, flagFrugal) | flagIf(q.Claim.Priority > session.Routine, flagAwaited)
 	b = appendOptional(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Ancestors)), flags), q.Partial.ID)
 	if q.Partial.ID != (wire.ID{}) {
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, uint64(q.Partial.Length)), q.Partial.Sum)
 	}
-	return binary.AppendUvarint(b, q.Through)
+	if b = binary.AppendUvarint(b, q.Through); q.Claim.Age >= time.Second {
+		b = binary.AppendUvarint(b, uint64(min(q.Claim.Age, longestAge)/time.Second))
+	}
+	return b
 }
 
 // ReadRequest is the inverse of [Request.Append]. The caller checks r.Err.
@@ -97,7 +107,12 @@ func ReadRequest(r *wire.Reader) Request {
 	if q.Partial.ID != (wire.ID{}) {
 		q.Partial.Length, q.Partial.Sum = r.Count(wire.MaxBundle), r.Uint32()
 	}
-	q.Through = r.Height()
+	if q.Through = r.Height(); r.Len() > 0 {
+		q.Claim.Age = time.Duration(r.Count(int(longestAge/time.Second))) * time.Second
+	}
+	if flags&flagAwaited != 0 {
+		q.Claim.Priority = session.Awaited
+	}
 	return q
 }
 

@@ -103,11 +103,11 @@ func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
 		s.walking = append(s.walking, st)
 	}
 	if busy != nil { // nothing is read until the endpoint has admitted it
-		st.source.open(now, busy)
+		st.source.open(now, busy, q.Claim)
 		return
 	}
 	st.source.asked, st.hungry = true, true
-	st.source.open(now, nil)
+	st.source.open(now, nil, q.Claim)
 	st.supply(now)
 }
 

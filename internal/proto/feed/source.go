@@ -34,9 +34,9 @@ type piece struct {
 }
 
 // open starts the stream. Unless busy is nil, that is the answer if the session's endpoint cannot afford it.
-func (s *source) open(now mono.Time, busy []byte) {
+func (s *source) open(now mono.Time, busy []byte, claim session.Claim) {
 	s.request.Do(now, func(now mono.Time, local session.Request) {
-		if refuses(now, local, busy) {
+		if refuses(now, local, busy, claim) {
 			s.Close()
 			return
 		}
@@ -48,18 +48,18 @@ func (s *source) open(now mono.Time, busy []byte) {
 }
 
 // refuses ends a request with the answer busy, if there is one and the endpoint cannot afford the request.
-func refuses(now mono.Time, local session.Request, busy []byte) bool {
-	if busy == nil || local.Busy(now) == 0 {
+func refuses(now mono.Time, local session.Request, busy []byte, claim session.Claim) bool {
+	if busy == nil || !local.Busy(now, claim) {
 		return false
 	}
 	local.Answer(busy)
 	return true
 }
 
-// add appends a chunk. Busy is as for open.
+// add appends a chunk. Busy is as for open. A follower that has fallen behind goes before readers that have just come.
 func (s *source) add(now mono.Time, pieces [][]byte, atEnd bool, busy []byte) {
 	s.request.Do(now, func(now mono.Time, local session.Request) {
-		if s.closed || refuses(now, local, busy) {
+		if s.closed || refuses(now, local, busy, session.Claim{Priority: session.Awaited}) {
 			return
 		}
 		s.asked, s.atEnd, s.askFrom = false, atEnd, s.end
@@ -75,8 +75,11 @@ func (s *source) askForMore() {
 	if s.asked || s.closed || s.finished() {
 		return
 	}
-	s.asked = true
-	s.request.Back(func(now mono.Time) {
+	effort := session.Heavy
+	if s.asked = true; s.atEnd {
+		effort = session.Slight
+	}
+	s.request.Back(effort, func(now mono.Time) {
 		s.owner.hungry = true
 		s.owner.supply(now)
 	})
@@ -119,5 +122,5 @@ func (s *source) Release(offset int64) {
 // Close implements [transfer.Source].
 func (s *source) Close() {
 	s.closed, s.pieces = true, nil
-	s.request.Back(func(mono.Time) { s.owner.end() })
+	s.request.Back(session.Slight, func(mono.Time) { s.owner.end() })
 }

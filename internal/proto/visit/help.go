@@ -28,6 +28,8 @@ const (
 	maxHelped, maxReads = 2, 12
 	// maxHelpers is how many a keeper introduces at once, and referGap the least time from a request for that in vain to the next.
 	maxHelpers, referGap = 6, 300 * time.Millisecond
+	// After eagerRefers in vain, a visitor that has no helper waits a referGap longer each time, up to longestReferGap.
+	eagerRefers, longestReferGap = 3, 5 * time.Second
 	// A keeper's word on an owned channel's records counts for recordsLife, if no watch renews it.
 	recordsLife = 5 * time.Second
 )
@@ -204,6 +206,8 @@ type referral struct {
 	call    *session.Call
 	askAt   mono.Time
 	referee int
+	// unanswered counts the requests since a keeper last introduced a helper.
+	unanswered int
 	// seenAs is its address as the keeper in the seat seenBy has seen it. Symmetric is true if another has seen a different one.
 	seenAs    netip.AddrPort
 	seenBy    int
@@ -247,14 +251,17 @@ func (v *Visitor) seekHelpers(now mono.Time, count int) {
 		count = 0 // the first answer only tells the member an address for the next keeper to compare
 	}
 	q := referRequest{min(count, maxHelpers), r.symmetric || spare.Symmetric, v.reader.Cut(), uint64(v.reader.Helpers()), r.seenAs}
-	r.askAt = now.Add(referGap)
+	if r.unanswered++; v.reader.Helpers() > 0 {
+		r.unanswered = 0
+	}
+	r.askAt = now.Add(min(referGap*time.Duration(max(1+r.unanswered-eagerRefers, 1)), longestReferGap))
 	r.call = v.ask(now, seat, kindRefer, q.append(nil), func(now mono.Time, _ standing, rest *wire.Reader) {
 		helpers, top := readParties(rest), optional(rest)
 		if r.call = nil; rest.Len() > 0 {
 			r.noteSeen(seat, rest.Addr())
 		}
 		if len(helpers) > 0 || count == 0 {
-			r.askAt = now
+			r.askAt, r.unanswered = now, 0
 		}
 		for _, helper := range helpers {
 			v.reader.AddHelper(now, helper, top)

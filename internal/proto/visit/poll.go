@@ -36,6 +36,9 @@ func (v *voter) answered(now mono.Time, s standing) {
 	v.standing, v.call, v.againAt = s, nil, now.Add(v.pause)
 }
 
+// pass lets the voter's pause grow as if it were being asked.
+func (v *voter) pass(now mono.Time) { v.pause = max(v.pause, now.Sub(v.againAt)) }
+
 // ready reports whether to ask the voter now, and otherwise has g ticked when it is time.
 func (v *voter) ready(now mono.Time, g *guest) bool {
 	if v.call == nil && now < v.againAt {

@@ -117,7 +117,7 @@ func (w *world) add() *node {
 	n.Graph = causal.New(n, wire.Direct{}, channel)
 	n.endpoint = session.New(session.Config{
 		Key: n.private, Suite: linktest.Unsigned{}, Entropy: rand.NewChaCha8([32]byte{byte(i)}), Jobs: &w.jobs, Send: n.send,
-		Room: n.intake.Room, Back: func(call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
+		Room: n.intake.Room, Back: func(_ session.Effort, call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
 	})
 	w.nodes = append(w.nodes, n)
 	return n
