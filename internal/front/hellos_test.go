@@ -1,7 +1,6 @@
 package front
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -21,10 +20,17 @@ func (b *bench) fallBehind() {
 	}
 }
 
+// useUpBurst brings hellos singly, since a copy of one whose handshake still waits would not count.
+func (b *bench) useUpBurst() {
+	for range 10 {
+		b.bring(phoneAddr, sessionHello)
+	}
+}
+
 func TestAFrontThatFallsBehindTurnsHellosAwayButSessionsThatStandGoOn(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		b.fallBehind()
-		b.bring(phoneAddr, slices.Repeat([]byte{sessionHello}, 10)...)
+		b.useUpBurst()
 		before := b.Counts().TurnedAway
 		if b.call(aWatch); b.Counts().TurnedAway != before+2 || b.Counts().Handshakes != 0 {
 			t.Errorf("%+v", b.Counts())
@@ -42,7 +48,7 @@ func TestAFrontThatFallsBehindTurnsHellosAwayButSessionsThatStandGoOn(t *testing
 func TestAFrontThatStaysBehindLetsAPhoneIn(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		b.fallBehind()
-		b.bring(phoneAddr, slices.Repeat([]byte{sessionHello}, 10)...)
+		b.useUpBurst()
 		b.call(aWatch)
 		b.converse(2 * time.Second)
 		select {
