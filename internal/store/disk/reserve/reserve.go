@@ -22,7 +22,8 @@ const (
 	block = 4096
 )
 
-var errLent = fmt.Errorf("%w: old history is being deleted", disk.ErrFull)
+// ErrLent means that the reserve is in use for the length of one commit. The disk may have room again by now.
+var ErrLent = fmt.Errorf("%w: old history is being deleted", disk.ErrFull)
 
 // Reserve is a file that is as large as the greatest need of its owners, who take turns with it, and all that
 // they owe. Its content means nothing, so it is never synced. It is safe for concurrent use.
@@ -50,7 +51,7 @@ func (r *Reserve) Hold(owner string, bytes int64) error {
 		r.setNeed(owner, bytes)
 	}
 	if r.lent {
-		return errLent
+		return ErrLent
 	}
 	return r.fit()
 }
@@ -86,7 +87,7 @@ func (r *Reserve) Draw(bytes, keep int64, write func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.lent {
-		return errLent
+		return ErrLent
 	}
 	err := write()
 	for errors.Is(err, disk.ErrFull) && r.shrink(func(size int64) int64 { return max(keep, size-(bytes+block-1)/block*block) }) {
