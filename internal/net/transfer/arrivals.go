@@ -64,6 +64,11 @@ func (a *arrivals) rebuilt(number uint32) bool {
 	return found
 }
 
+func (a *arrivals) wasRebuilt(number uint32) bool {
+	at, found := a.find(number)
+	return found && a.gaps[at].rebuilt
+}
+
 // settle notes that the server has had the report on all cells before a number.
 func (a *arrivals) settle(number uint32) {
 	a.settled = max(a.settled, min(number, a.judged+1))

@@ -99,6 +99,7 @@ func (f *Flow) Receive(now mono.Time, number uint32, cell []byte) (fresh bool, e
 	flags, body, previous := cell[0], cell[cellHeader:], f.arrivals.highest
 	silence := now.Sub(f.reader.arrivedAt)
 	afterOutage := number > previous && f.reader.window.isOutage(number-previous-1, silence)
+	replaced := f.arrivals.wasRebuilt(number)
 	if !f.arrivals.add(now, number, afterOutage) {
 		return false, nil
 	}
@@ -117,6 +118,9 @@ func (f *Flow) Receive(now mono.Time, number uint32, cell []byte) (fresh bool, e
 		f.backlog = backlog
 	}
 	f.measure(now, number, previous, cell, silence)
+	if replaced { // parity has overtaken it
+		return true, nil
+	}
 	if flags&(flagGrouped|flagParity) == 0 {
 		return true, f.readChunks(now, body)
 	}

@@ -24,6 +24,8 @@ const (
 	lateMemory = 10 * time.Second
 	// From a lag of deafLag, sessions time out for no other reason.
 	deafLag = 500 * time.Millisecond
+	// A standing read is the quickest way, and takes a few percent of a core. So a member gives it up only at a lasting lag of slowingLag.
+	slowingLag = 500 * time.Millisecond
 	// A strain goes on while the reader has been behind for prolongingLag.
 	prolongingLag = 2 * time.Second
 	// In a jam, what a gap lacks is usually waiting to be packed. So a strained member does not search for it before longestGap.
@@ -69,7 +71,7 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 	short := lag > 0 || keepersLag || c.node.intake.Overworked(now)
 	jammed := behind && c.jammed(now)
 	strained := short && (behind || c.onVisit || c.fed) || jammed
-	if lasting := c.node.scheduler.LastingLag(); strained && (lasting > 0 || jammed || c.node.intake.Overworked(now)) {
+	if lasting := c.node.scheduler.LastingLag(); strained && (lasting > slowingLag || jammed || c.node.intake.Overworked(now)) {
 		c.strain.Slow(now, lasting)
 	}
 	if strained {

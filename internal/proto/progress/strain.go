@@ -12,7 +12,7 @@ import (
 const shortestStrain, longestStrain = 10 * time.Second, 5 * time.Minute
 
 // For lagMemory after a shortage, the member reads the feed at intervals: of intervalLags times its lag, within these bounds.
-const lagMemory, intervalLags, shortestInterval, longestInterval = 4 * time.Second, 4, 500 * time.Millisecond, 3 * time.Second
+const lagMemory, intervalLags, shortestInterval, longestInterval = 4 * time.Second, 2, 500 * time.Millisecond, 3 * time.Second
 
 // Strain remembers that a member has been unable to keep up. The zero value remembers nothing.
 type Strain struct {
