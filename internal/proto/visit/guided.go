@@ -23,6 +23,8 @@ const (
 	fewTurns, manyTurns = 2, 8
 	// A visitor that has followed for turnMemory since then begins that count anew.
 	turnMemory = 5 * time.Second
+	// storeEvery is the least time between two writes of the guide in one wake. While a crowd gathers, mirrors are added one by one.
+	storeEvery = time.Minute
 	// maxEphemeralCalls bounds those that wait for their answers. The oldest is given up.
 	maxEphemeralCalls = 4 * fleet.Seats
 )
@@ -43,6 +45,9 @@ type guiding struct {
 	guide *Guide // or nil
 	// told is true once a keeper has sent the guide in this wake.
 	told bool
+	// unstored is true if the guide has changed enough to be stored. That waits for storeAt, or the end of the wake.
+	unstored bool
+	storeAt  mono.Time
 	// turns counts the keepers in a row that have said that they are full, the last at turnedAt.
 	turns    int
 	turnedAt mono.Time
@@ -64,6 +69,7 @@ func (v *Visitor) tickGuide(now mono.Time) {
 	if v.Follower == nil {
 		return
 	}
+	v.storeGuideIfDue(now)
 	if stored := v.Follower.StoredGuide(); v.guide == nil && !v.told && len(stored) > 0 {
 		v.useGuide(now, ParseGuide(stored))
 		v.reader.Anticipate()
@@ -99,8 +105,23 @@ func (v *Visitor) takeGuide(now mono.Time, raw []byte) {
 	v.useGuide(now, guide)
 	alike := old != nil && guide != nil && old.List == guide.List && bytes.Equal(old.Servers, guide.Servers) &&
 		guide.Census.Members() < 2*old.Census.Members()
-	if !alike && v.Follower != nil {
-		v.Follower.StoreGuide(guide.Append(nil))
+	v.unstored = v.unstored || !alike && v.Follower != nil
+	v.storeGuideIfDue(now)
+}
+
+func (v *Visitor) storeGuideIfDue(now mono.Time) {
+	if v.unstored && now < v.storeAt {
+		v.tickBy(v.storeAt)
+	} else if v.unstored {
+		v.storeAt = now.Add(storeEvery)
+		v.storeGuide()
+	}
+}
+
+func (v *Visitor) storeGuide() {
+	if v.unstored {
+		v.unstored = false
+		v.Follower.StoreGuide(v.guide.Append(nil))
 	}
 }
 
