@@ -290,6 +290,7 @@ func (in *inbox) checkAll(s *site, b appTab, sent map[string]int) {
 	s.ann.Hear(total + 1)
 	s.ann.Say("end 1")
 	b.until(`app.heard.at(-1)?.text == "end 1"`)
+	s.ann.Hear(total + 2) // her own message may reach the tab before her log has it
 	in.take(b)
 	sent["end"] = 2
 	for reader, texts := range map[string][]string{"the tab": in.texts, "Ann": Texts(s.ann.Hear(int(s.ann.End().Index)))} {

@@ -176,6 +176,22 @@ func TestWebSurvivesDamageToOneCopyOfItsTable(t *testing.T) {
 	b.fails(`skein.destroy().then(() => skein.open())`, "ok")
 }
 
+// The folder goes in the middle of writes, large and small. A large one asks for more quota before it reaches any sync.
+func TestWebNoticesAnEvictionUnderLoad(t *testing.T) {
+	beginWeb(t)
+	s := startSite(t)
+	b := newProfile(t).open(s.URL)
+	s.chatter()
+	for _, size := range []int{10, 60_000, 10, 60_000} {
+		b.run(`app.start({}).then((_) => app.node.join(%q, { fromNow: true })).then((channel) => { app.channel = channel })`, s.ann.Invite())
+		b.run(`app.write("x".repeat(%d), 0)`, size)
+		b.advance(10)
+		Must(chromedp.Call(b.ctx, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: s.URL, StorageTypes: "all"}))
+		Eventually(t, "the node to close", func() bool { return eval[string](b.tab, `app.node.closed.reason?.code ?? ""`) == "storage_lost" })
+		b.do(chromedp.Reload())
+	}
+}
+
 func TestWebTreatsEvictionAsALostFolder(t *testing.T) {
 	beginWeb(t)
 	s, p := startSite(t), newProfile(t)

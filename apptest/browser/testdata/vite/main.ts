@@ -28,11 +28,11 @@ const app = {
     });
   },
 
-  /** Sends "name 0", "name 1" and so on, each as its own key. */
+  /** Sends "name 0", "name 1" and so on, each under a key of its own. */
   write(name: string, from: number) {
     background(async () => {
       for (app.saved = from; app.saved < app.stopAt; app.saved++) {
-        await app.channel.send(`${name} ${app.saved}`, { key: `${name} ${app.saved}` });
+        await app.channel.send(`${name} ${app.saved}`, { key: `${name.slice(0, 20)} ${app.saved}` });
         await new Promise((resolve) => setTimeout(resolve, 10));
       }
     });

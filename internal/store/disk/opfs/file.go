@@ -3,6 +3,7 @@
 package opfs
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -115,6 +116,15 @@ type file struct {
 }
 
 func (f *file) Present() error { return f.fs.present() }
+
+// Append also looks for the folder after an error, since a deleted one may only show as a full quota.
+func (f *file) Append(head, shared []byte) error {
+	err := f.handle.Append(head, shared)
+	if err != nil {
+		return cmp.Or(f.Present(), err)
+	}
+	return nil
+}
 
 func (f *file) Sync() error {
 	flushed := f.flush()
