@@ -39,6 +39,9 @@ The node checks at each sync that its folder still exists, as it does on a real 
 **A wrong guess:** after an eviction, a page could simply open a new node. That `open` waited for ever. The page's `navigator.locks.query()` did not list the lock of its own new worker,
 so Chromium evidently leaves open pages with the deleted storage's locks, and gives new workers another set. Each side then took the other for dead. A worker now checks that it can see its tab's lock, and otherwise fails with `storage_lost`, which asks for a reload.
 
+**Another:** the worker would always notice an eviction itself. When the storage was cleared in the middle of writes, the node hung in 1 of 4 runs of four evictions each: it answered nothing and reported nothing.
+Some file call evidently never returns, but which one was not found. The leading tab now looks for the folder once a second too, and ends the worker.
+
 ## The tunnel
 
 The WebSocket library has a wrapper for browsers, which the spike used. Its source shows three faults for this use: `Ping` always succeeds, so a silent tunnel would pass for alive;

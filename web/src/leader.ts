@@ -5,6 +5,23 @@ import { namesOf, type Start, type ToLeader } from "./protocol.js";
 
 /** How long a tab whose worker has failed waits before it queues again. */
 const RETRY_MS = 1000;
+/** A file that every folder has: see package opfs. */
+const TABLE = "table-a";
+/** How often the leader looks for it. */
+const WATCH_MS = 1000;
+
+/** Resolves once the folder is deleted, or the signal is aborted. A worker that was using a file at that moment may hang, and never tell. */
+async function deletion(folder: string, signal: AbortSignal): Promise<void> {
+  for (let directory: FileSystemDirectoryHandle | undefined; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, WATCH_MS))) {
+    try {
+      directory ??= await (await navigator.storage.getDirectory()).getDirectoryHandle(namesOf(folder).directory);
+      // It is not awaited past the next look, since a call during the deletion may never settle.
+      await Promise.race([directory.getFileHandle(TABLE), new Promise((resolve) => setTimeout(resolve, WATCH_MS))]);
+    } catch (error) {
+      if ((error as DOMException).name === "NotFoundError") return;
+    }
+  }
+}
 
 /** Runs a worker until it ends or the signal is aborted, and returns its failure, if any. */
 function runWorker(start: Start, signal: AbortSignal): Promise<SkeinError | undefined> {
@@ -12,7 +29,10 @@ function runWorker(start: Start, signal: AbortSignal): Promise<SkeinError | unde
   const ended = new AbortController();
   return new Promise<SkeinError | undefined>((resolve) => {
     signal.addEventListener("abort", () => resolve(undefined), { signal: ended.signal });
-    worker.onmessage = ({ data }: MessageEvent<ToLeader>) => resolve(data.type === "failed" ? new SkeinError(data.code, data.message) : undefined);
+    worker.onmessage = ({ data }: MessageEvent<ToLeader>) => {
+      if (data.type === "ready") void deletion(start.folder, ended.signal).then(() => resolve(undefined));
+      else resolve(data.type === "failed" ? new SkeinError(data.code, data.message) : undefined);
+    };
     worker.onerror = (event) => resolve(new SkeinError("start_failed", `the worker has failed: ${event.message || "its script did not load"}`));
     worker.postMessage(start);
   }).finally(() => {

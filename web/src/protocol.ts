@@ -47,8 +47,8 @@ export interface Failure {
   message: string;
 }
 
-/** What a worker tells its leader. After either, the leader ends it. */
-export type ToLeader = Failure | { type: "gone" };
+/** What a worker tells its leader. After a failure or "gone", the leader ends it. */
+export type ToLeader = Failure | { type: "gone" } | { type: "ready" };
 
 /** A worker says "started" once, and each client answers with "hello". A new client says that at once. */
 export type InLobby = { type: "started" } | { type: "hello"; client: string; key: Bytes | undefined };
