@@ -106,3 +106,8 @@ could now empty that queue between two looks at the real socket, and it then wai
 
 So by accident this was a test of 57,000 phones that wake with three keepers in four dead. The phones gave each other nearly everything. The one living keeper answered 15,000 to 34,000 looks a second in vain, since a look needs two keepers,
 and it sent little to phones whose messages it had.
+
+## The question for run 4
+
+Each wait that run 3 showed now has a cure: newcomers join through the keepers, followers go on following a late keeper, callers [wait in line](waiting-in-line.md) at a keeper that is behind, and the members of quiet channels
+keep a read standing beside their links. Each was tried with at most 2,400 real phones. **Does the seventh now hold, so that the whole may start?** It needs the same 36 machines.

@@ -8,7 +8,10 @@ import (
 )
 
 // KindSweep is the sized frame that holds a Sweep, and KindSwept the one that answers it. Both take the feature link.Sweeps.
-const KindSweep, KindSwept Kind = 165, 166
+const (
+	KindSweep Kind = 165
+	KindSwept Kind = 166
+)
 
 const (
 	// MaxSweep bounds the IDs of a Sweep, so that it fits a packet.
