@@ -22,6 +22,8 @@ const (
 	noteEvery = 500 * time.Millisecond
 	// maxBytes bounds the bundles in a note, and leastBytes is the room that any limit on the disk leaves them.
 	maxBytes, leastBytes = 512 << 10, 64 << 10
+	// maxLeftOver bounds the gaps that a member is to seek.
+	maxLeftOver = 64
 )
 
 // Member is what a Note needs of its channel.
@@ -32,6 +34,11 @@ type Member interface {
 	Papers() visit.Papers
 	// DiskLimit returns the most that the channel is to take, or 0.
 	DiskLimit() int64
+	// Visits is false if the member knows its keepers only by name, and so cannot have them deny a gap.
+	Visits() bool
+	// Seek has such a member search at once for the gaps that have outlasted a sleep, in ascending order.
+	// Any other gap opens only after 3 s, which may be longer than each of its wakes.
+	Seek(now mono.Time, gaps []wire.ID)
 }
 
 // Note is one channel's.
@@ -53,6 +60,8 @@ type Note struct {
 	// wokeAt is when the present wake began, if awake.
 	wokeAt mono.Time
 	awake  bool
+	// listed is true once this wake's gaps have been looked at, and seeks while the member has a list of them.
+	listed, seeks bool
 }
 
 // New returns a note that has not touched the disk yet.
@@ -72,6 +81,22 @@ func (n *Note) Review(now mono.Time, awake bool) {
 		n.nextAt = now.Add(noteEvery)
 		n.write(now.Sub(n.wokeAt) < shortWake && (n.exists || !awake || n.graph.HoldsBack(now.Add(-noteEvery))))
 	}
+	n.reviewLeftOver(now)
+}
+
+// reviewLeftOver lists the gaps as soon as a wake has its parked bundles, and takes that back once none are left.
+func (n *Note) reviewLeftOver(now mono.Time) {
+	ready, parked := n.awake && n.taken, n.graph.Copies() > 0
+	switch {
+	case ready && !n.listed && parked && !n.member.Visits():
+		gaps := n.graph.Needed()
+		n.member.Seek(now, gaps[:min(len(gaps), maxLeftOver)])
+		n.seeks = true
+	case n.seeks && !parked && !n.member.Visits():
+		n.member.Seek(now, nil)
+		n.seeks = false
+	}
+	n.listed = ready
 }
 
 // Deadline returns when Review is next due. A note must not outlast its bundles, which may be redacted.

@@ -154,6 +154,23 @@ func TestSilentKeepersAreRememberedOnlyIfANeighbourAnswers(t *testing.T) {
 	}
 }
 
+func TestSilentKeepersCountAsDenyingOnlyIfANeighbourAnswers(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.sleeper(nil), w.phone()
+	for _, k := range w.keepers {
+		k.dead = true
+	}
+	give(ann.chain(2, 10)[1:], bob)
+	bob.look()
+	if w.run(2*time.Second, nil); len(bob.visitor.Denied()) > 0 {
+		t.Error("his own line may be down, and he would search for what the keepers have")
+	}
+	bob.visitor.HasNeighbour()
+	if w.run(time.Second, nil); len(bob.visitor.Denied()) != 1 {
+		t.Error("a wake of 3 s ends before he begins to search")
+	}
+}
+
 // The keepers have had no room for Ann's messages, and Bob has parked every second one.
 func TestGapsThatOutlastAWakeAreDeniedTogether(t *testing.T) {
 	w := newWorld(t, 1)

@@ -30,10 +30,22 @@ func (v *Visitor) reviewUnserved(now mono.Time) {
 
 // HasNeighbour says that the member has a link. If its keepers are silent all the same, it is not its own line that is down.
 func (v *Visitor) HasNeighbour() {
-	if v.lookStuck() && v.rounds[0].willing(&v.guest) < fleet.Quorum && !v.member.Crowd() {
-		v.noteThin(func(t *folder.Thin) { t.Unserved = true })
+	if !v.keepersSilent() || v.member.Crowd() {
+		return
+	}
+	v.noteThin(func(t *folder.Thin) { t.Unserved = true })
+	if !v.online {
+		v.online = true
+		v.tickBy(0)
 	}
 }
+
+func (v *Visitor) keepersSilent() bool {
+	return v.lookStuck() && v.rounds[0].willing(&v.guest) < fleet.Quorum
+}
+
+// keepersGone reports whether the keepers can supply nothing: they have lost the channel, or are silent while a neighbour answers.
+func (v *Visitor) keepersGone() bool { return v.channelLost() || v.online && v.keepersSilent() }
 
 // lineWasIdle reports whether a request for helpers has just ended, and no packet of a stream has come in its whole round trip.
 // On a thin line the answer would have waited behind some.
