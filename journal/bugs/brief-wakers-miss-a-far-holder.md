@@ -32,9 +32,11 @@ A freeze now ends a stay, unless a keeper is a neighbour. A claim resets the wai
 | The same, without the fix for cause 3 | 2 of 12. So that fix costs nothing that shows, and these counts are noisy. |
 | The same, and a finished sweep ends the search at once | 0 of 12. Rejected: a sweep at the start of a stay reaches only the first links, and the shrinking wait lets the others come up. Together with a credit of 6 s for each stay, it gave the ID up in 99 of 100 runs in which links come back one by one. |
 
+Sweeps were [changed again afterwards](../margins-for-brief-wakers.md): they begin later in a stay, and a success counts in later stays.
+
 ## What is left
 
-- A report is true of the members that were connected in its last stay. A distant holder that was there in earlier stays, each too short for its claim, and is away in that one, is not heard of. No protocol can hear from a member in less than a round trip to it.
+- A report is true of the members that were connected during its sweep. A distant holder that was there in earlier stays, each too short for its claim, and is away in that one, is not heard of. No protocol can hear from a member in less than a round trip to it.
 - A neighbour of an earlier release answers no sweep. A search beside it, with no keeper, needs one stay of about 4 s.
 
 Tests: `TestMembersThatWakeBrieflyTogetherGiveUpNothingThatOneHolds` gave the first table. `TestMembersThatWakeBrieflyTogetherEndASearchThatHasReachedThemAll` checks that such searches still end.

@@ -11,6 +11,10 @@ import (
 	"kestrel.example/skein/internal/proto/pace"
 )
 
+// quickTries is how often the first page of what a neighbour has forgotten is asked for at the pace of a search. That is usually the
+// only page, and the last thing that a short stay needs to give a gap up.
+const quickTries = 6
+
 // Download fetches one cut from one neighbour.
 type Download struct {
 	out  pace.Sender
@@ -24,6 +28,8 @@ type Download struct {
 	// dueAt holds when each page is asked for next. Before an edition is known there is one page.
 	dueAt   []mono.Time
 	heardAt mono.Time
+	// tries counts the requests.
+	tries int
 }
 
 // NewDownload returns a download that is due at once.
@@ -64,7 +70,11 @@ func (d *Download) Deadline() mono.Time {
 func (d *Download) Tick(now mono.Time) {
 	for page := range d.lacking {
 		if d.dueAt[page] <= now {
-			d.dueAt[page] = now.Add(2 * d.from.Timeout())
+			pause := 2 * d.from.Timeout()
+			if d.tries++; d.kind == frame.CutForgotten && d.edition == 0 && d.tries < quickTries && d.from.Jam() == 0 {
+				pause = min(pause, round)
+			}
+			d.dueAt[page] = now.Add(pause)
 			d.out.Send(now, d.from, terms(frame.KindAskCut, pace.Control, page), frame.AskCut{Kind: d.kind, Edition: cmp.Or(d.edition, d.asOf), Page: page}.Append(nil))
 		}
 	}

@@ -26,7 +26,7 @@ type Finding struct {
 	// Stances counts the neighbours that take each, and Flags sums up what the other members have said.
 	Stances [frame.Stances]int
 	Flags   frame.SearchFlags
-	// Forgetful lists, once it has ended, the neighbours that have trimmed the ID, or given it up.
+	// Forgetful lists the neighbours that have trimmed the ID, or given it up.
 	Forgetful []*mesh.Peer
 }
 
@@ -40,7 +40,10 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 	f := Finding{Running: true, Spread: q.spread, Remote: q.spread && q.remote(now), Shortened: q.served > 0, Flags: q.flags}
 	f.Claimed, f.Refused = q.lead != nil, q.spread && q.lead == nil && q.refused()
 	for _, p := range peers {
-		f.Stances[q.reports.At(p).stance]++
+		stance := q.reports.At(p).stance
+		if f.Stances[stance]++; stance == frame.Forgot || stance == frame.Passed {
+			f.Forgetful = append(f.Forgetful, p)
+		}
 	}
 	if q.held || s.Overloaded(now) { // its own disk may have the ID, or a holder may not have been asked
 		return f
@@ -55,14 +58,7 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 		r := q.reports.At(p)
 		return r.until <= now && r.heardAt < q.endsAt()
 	})
-	if f.Ended = !f.Hindered; !f.Ended {
-		return f
-	}
-	for _, p := range peers {
-		if stance := q.reports.At(p).stance; stance == frame.Forgot || stance == frame.Passed {
-			f.Forgetful = append(f.Forgetful, p)
-		}
-	}
+	f.Ended = !f.Hindered
 	return f
 }
 

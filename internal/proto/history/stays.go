@@ -13,13 +13,21 @@ import (
 
 // A member may never stay linked for the time that it takes to open a gap and end a search. So a gap opens at once if the
 // keepers have denied its ID, and the last part of a search gets shorter with each stay that has cut it off.
-// That part is the time to cross the channel, so it is shortened only beside a keeper, or once a sweep has crossed it (sweep.go).
+// That part is the time to cross the channel, so it is shortened only beside a keeper. Otherwise a sweep that has crossed it takes its place (sweep.go).
 
 // mostCutOff such stays leave that part about two rounds.
 const mostCutOff = 8
 
 // leastStay is what a stay adds at least to a search that it has resumed. On a bad line the links take most of each wake.
 const leastStay = 1500 * time.Millisecond
+
+// leastCoveredStay takes its place if the search does not rest on this member's stays alone. Either a neighbour is a keeper, which stays
+// in the search for longer than that after each stay, or a neighbour has given the ID up, which it does only after a search of its own.
+const leastCoveredStay = 4 * leastStay
+
+// relinking is how long after its first link a member waits before it sweeps. Members that have woken together link one by one,
+// and an earlier sweep would reach only the first few.
+const relinking = 500 * time.Millisecond
 
 // stay is the time since the member last got a first link.
 type stay struct {
@@ -30,8 +38,6 @@ type stay struct {
 	// after is the break before it, and owed holds how much of its credit each search has yet to spend in it.
 	after time.Duration
 	owed  map[wire.ID]time.Duration
-	// unheld holds the IDs of which a sweep in it has found no holder.
-	unheld []wire.ID
 }
 
 // credit returns what a step adds to a gap's wait. Keepers stay in a search while the member is away, so a stay that is too short is
@@ -41,11 +47,16 @@ func (h *History) credit(g *gap, step time.Duration) time.Duration {
 	if !contains(h.denied, g.id) || s.after == 0 {
 		return step
 	}
+	g.wait.Repeated = g.wait.Repeated || g.finding.Stances[frame.Passed] > 0
 	owed, credited := s.owed[g.id]
 	if s.owed[g.id] = max(0, owed-step); credited || g.wait.Unheld == 0 {
 		return max(0, step-owed)
 	}
-	s.owed[g.id] = max(0, min(s.after, leastStay)-step)
+	least := leastStay
+	if h.besideKeeper() || g.wait.Repeated {
+		least = leastCoveredStay
+	}
+	s.owed[g.id] = max(0, min(s.after, least)-step)
 	return step + s.owed[g.id]
 }
 
@@ -132,27 +143,57 @@ func (h *History) hasten(now mono.Time) {
 		left = left * 3 / 4
 	}
 	kept := h.besideKeeper()
-	var unswept []wire.ID
+	var ending []*gap
 	for _, g := range h.list {
 		if q := h.searcher.byID[g.id]; h.stay.ended || q == nil || !q.own || q.served < MissingAfter {
 			continue
 		}
-		if h.stay.ending = true; kept || slices.Contains(h.stay.unheld, g.id) {
+		if h.stay.ending, ending = true, append(ending, g); kept {
 			h.searcher.Shorten(now, g.id, MissingAfter+crossing-left)
-		} else if h.cutOff > 0 {
-			unswept = append(unswept, g.id)
 		}
 	}
-	h.beginSweep(now, unswept)
+	if h.cutOff > 0 {
+		h.hasCuts(now, ending) // a stay may have no time left for that once the search has ended
+	}
+	if !kept && h.relinked(now) {
+		h.beginSweep(now, h.unswept(ending))
+	}
+}
+
+func (h *History) relinked(now mono.Time) bool {
+	return h.stay.since != 0 && now.Sub(h.stay.since) >= relinking
+}
+
+// unswept returns the IDs to sweep for. Most sweeps fail, since some member leaves meanwhile. So a member that is known to
+// wake briefly tries in every stay after the first third of its wait, and the first success is stored.
+func (h *History) unswept(ending []*gap) (ids []wire.ID) {
+	for _, g := range h.list {
+		early := h.stay.owed[g.id] > 0 && g.wait.Unheld >= MissingAfter/3
+		if g.finding.Running && !g.wait.Swept && (early || h.cutOff > 0 && slices.Contains(ending, g)) {
+			ids = append(ids, g.id)
+		}
+	}
+	return ids
 }
 
 // swept takes what the member's own sweep has found of an ID.
 func (h *History) swept(now mono.Time, id wire.ID, held bool) {
+	at, open := h.find(id)
 	if h.reviewAt = now; held {
 		h.heardOfHolder(now, id)
-	} else {
-		h.stay.unheld = append(h.stay.unheld, id)
+	} else if open && h.list[at].wait.Unheld > 0 {
+		h.list[at].wait.Swept, h.storedAt = true, mono.LongAgo
 	}
+}
+
+// endsBySweep reports whether a gap's search has served its wait, and needs no time to cross the channel since a sweep has done that.
+// The decision needs the stance of at least one neighbour.
+func (h *History) endsBySweep(now mono.Time, g *gap, peers []*mesh.Peer) bool {
+	q := h.searcher.byID[g.id]
+	if !g.wait.Swept || !g.finding.Running || !h.relinked(now) || q.served < MissingAfter || q.held || q.lead != nil || q.refused() {
+		return false
+	}
+	return !h.searcher.Overloaded(now) && slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return q.reports.At(p).heardAt != 0 })
 }
 
 // heeded returns the neighbours whose answers a search waits for. In a short stay, some link is always too new to have brought one.
@@ -170,9 +211,9 @@ func (s *Searcher) heeded(q *search, peers []*mesh.Peer) []*mesh.Peer {
 	return []*mesh.Peer{latest}
 }
 
-// resumes reports whether a search from an earlier stay goes on, since a keeper knows of no holder. The newest links need not have answered.
+// resumes reports whether a search from an earlier stay goes on, since a neighbour knows of no holder. The newest links need not have answered.
 func (s *Searcher) resumes(q *search, peers []*mesh.Peer) bool {
-	return q.served > 0 && slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return q.reports.At(p).heardAt >= q.unclaimedAt && s.log.IsKeeper(p) })
+	return q.served > 0 && slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return q.reports.At(p).heardAt >= q.unclaimedAt })
 }
 
 // cutOffByNow returns how many stays have cut a search off, if this one ends now.

@@ -59,15 +59,6 @@ func (all sweeps) deadline() mono.Time {
 	return due
 }
 
-// widen has a new neighbour asked too, in the sweeps that are still open.
-func (all sweeps) widen(now mono.Time, p *mesh.Peer) {
-	for _, s := range all {
-		if len(s.pending) > 0 {
-			s.pending, s.askAt = append(s.pending, p), now
-		}
-	}
-}
-
 // beginSweep asks about the first of some ascending IDs, unless the member's last sweep is still open.
 func (h *History) beginSweep(now mono.Time, ids []wire.ID) {
 	if len(ids) == 0 || slices.ContainsFunc(h.sweeps, func(s *sweep) bool { return s.own && len(s.pending) > 0 }) {
