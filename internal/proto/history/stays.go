@@ -211,9 +211,12 @@ func (s *Searcher) heeded(q *search, peers []*mesh.Peer) []*mesh.Peer {
 	return []*mesh.Peer{latest}
 }
 
-// resumes reports whether a search from an earlier stay goes on, since a neighbour knows of no holder. The newest links need not have answered.
+// resumes reports whether a search from an earlier stay goes on, since a keeper knows of no holder. For a denied ID any neighbour will do.
+// The newest links need not have answered.
 func (s *Searcher) resumes(q *search, peers []*mesh.Peer) bool {
-	return q.served > 0 && slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return q.reports.At(p).heardAt >= q.unclaimedAt })
+	return q.served > 0 && slices.ContainsFunc(peers, func(p *mesh.Peer) bool {
+		return q.reports.At(p).heardAt >= q.unclaimedAt && (q.denied || s.log.IsKeeper(p))
+	})
 }
 
 // cutOffByNow returns how many stays have cut a search off, if this one ends now.
