@@ -171,6 +171,20 @@ func TestSilentKeepersCountAsDenyingOnlyIfANeighbourAnswers(t *testing.T) {
 	}
 }
 
+func TestAGapFromAnEarlierWakeIsAskedForBeforeAnyKeeperHasAnswered(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.sleeper(nil), w.sleeper(nil)
+	give(ann.chain(2, 10)[1:], bob)
+	bob.visitor.Wake(w.now)
+	bob.look()
+	if w.run(trip/2, nil); bob.visitor.doubt == nil {
+		t.Error("the question waits for the look and a read")
+	}
+	if w.run(2*trip, nil); len(bob.visitor.Denied()) != 1 {
+		t.Error("the gap is not denied, so he does not search for it")
+	}
+}
+
 // The keepers have had no room for Ann's messages, and Bob has parked every second one.
 func TestGapsThatOutlastAWakeAreDeniedTogether(t *testing.T) {
 	w := newWorld(t, 1)
