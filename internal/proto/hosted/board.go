@@ -33,7 +33,7 @@ func (s shelf) ServingView() fleet.View {
 }
 
 func (s shelf) Restless() bool {
-	return len(s.Peers()) > 0 || s.Busy() || len(s.offers)+len(s.unkept)+len(s.Unlogged()) > 0 || len(s.Sought(1)) > 0 || s.Trip() > streamMemory/streamCommits
+	return len(s.Peers()) > 0 || s.Busy() || len(s.offers)+len(s.unkept)+len(s.Unlogged()) > 0 || len(s.Sought(1)) > 0 || s.jammed()
 }
 
 func (s shelf) Roles() *policy.State { return s.config.Guard.Roles() }
