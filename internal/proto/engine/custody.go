@@ -48,6 +48,7 @@ func (c *Channel) openCustody() {
 	c.outbox.Resume(c.settings.Held)
 	c.openReturning()
 	c.syncer = reconcile.NewSyncer(c.queue, (*member)(c), c.node.rand)
+	c.syncer.Server = c.node.config.Server
 	c.history = history.New(c.queue, (*historian)(c))
 	c.history.Resume(c.settings.Waits)
 	c.horizon = horizon.New(c.store, c.graph, c.held, &c.settings, c.history, func() int64 { l, _ := (*enrolled)(c).Limits(); return l.Bytes })

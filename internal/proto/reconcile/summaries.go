@@ -99,6 +99,8 @@ type Syncer struct {
 	Crowded bool
 	// Lag is set by the caller to that of the node.
 	Lag time.Duration
+	// Server is set by the caller on a keeper, which has thousands of channels with no link. Their summaries set no timers.
+	Server bool
 
 	out       pace.Sender
 	member    Member
@@ -129,6 +131,9 @@ func NewSyncer(out pace.Sender, member Member, rand *rand.Rand) *Syncer {
 
 // Deadline returns when Tick is next due.
 func (s *Syncer) Deadline() mono.Time {
+	if s.Server && len(s.member.Peers()) == 0 {
+		return min(s.roundDue, s.repeatAt)
+	}
 	due := min(s.due, s.roundDue, s.repeatAt)
 	if !s.lulled {
 		due = min(due, s.lullAt)
@@ -139,8 +144,14 @@ func (s *Syncer) Deadline() mono.Time {
 	return due
 }
 
+// noticeLull does what the timer would have done for a server that has had no link.
+func (s *Syncer) noticeLull(now mono.Time) { s.lulled = s.lulled || s.Server && now >= s.lullAt }
+
 // Up greets a new neighbour.
 func (s *Syncer) Up(now mono.Time, p *mesh.Peer) {
+	if len(s.member.Peers()) == 1 {
+		s.noticeLull(now)
+	}
 	s.exchanges.Reset(p)
 	s.exchanges.At(p).upAt = now
 	s.noticeCut(now, p)
@@ -195,6 +206,9 @@ func (s *Syncer) Arrived(now mono.Time, asked bool) { s.stream.arrived(now, aske
 
 // HeadsChanged notes that the heads on disk, or the floor, may have changed.
 func (s *Syncer) HeadsChanged(now mono.Time) {
+	if len(s.member.Peers()) == 0 {
+		s.noticeLull(now)
+	}
 	s.changes.Add(now, changeMemory, 1)
 	s.stream.loggedAt = now
 	wait := leastLull

@@ -271,3 +271,32 @@ func TestItTakesTwoClaimsToSetTheTop(t *testing.T) {
 		t.Error("claims should go with their links")
 	}
 }
+
+func TestAServerWithNoLinkSetsNoTimerAndGreetsAsAnyMemberWould(t *testing.T) {
+	var sent [2]int
+	for i, server := range []bool{false, true} {
+		c := newCircle(2, wire.ID{Height: 1})
+		c.run(time.Minute)
+		alone := c.members[0]
+		for j, member := range c.members {
+			member.peers = nil
+			member.Down(c.now, c.links[1-j])
+		}
+		alone.Server = server
+		c.run(time.Minute)
+		if c.deliver(wire.ID{Height: 2}, alone); c.atRest() != server {
+			t.Errorf("with Server %v, its deadline is %v", server, alone.Deadline())
+		}
+		c.run(time.Minute)
+		for j, member := range c.members {
+			member.peers = []*mesh.Peer{c.links[1-j]}
+			member.Up(c.now, c.links[1-j])
+		}
+		if sent[i] = c.run(time.Second); !c.members[1].heard[wire.ID{Height: 2}] {
+			t.Errorf("with Server %v, its neighbour has not heard of the new head", server)
+		}
+	}
+	if sent[0] != sent[1] {
+		t.Errorf("a phone's link has had %d summaries, and a server's %d", sent[0], sent[1])
+	}
+}
