@@ -10,8 +10,8 @@ import (
 	"kestrel.example/skein/frugal"
 )
 
-// gcPercent is above Go's 100, since each collection goes through thousands of channels.
-const gcPercent = 200
+// gcPercent is a little above Go's 100, since each collection goes through thousands of channels. At 200 a keeper takes a third more memory.
+const gcPercent = 125
 
 // Apply lets the process use all cores, collect garbage less often and keep its heap in huge pages. After a burst of work it gives
 // free memory back. GOMAXPROCS and GOGC in the environment win. Its goroutines end with ctx.
