@@ -15,7 +15,7 @@ import (
 const (
 	// A job opens up to backgroundBatch channels, and the node then takes them in one step. Only backgroundJobs run at once:
 	// more would take the cores from those steps, and from the calls that the keeper is already serving.
-	backgroundBatch, backgroundJobs = 32, 2
+	backgroundBatch, backgroundJobs = 32, 3
 	// A channel that is asked for gets a job of its own, of which urgentJobs run beside the others.
 	urgentJobs = 32
 )
