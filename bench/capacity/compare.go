@@ -29,6 +29,7 @@ type Config struct {
 	Channels, Rounds int
 	Duration         time.Duration
 	// CPUs are those of the server that is measured, and OtherCPUs those of the other two, as taskset takes them. Either may be empty.
+	// A slash in OtherCPUs gives each of the two its own.
 	CPUs, OtherCPUs string
 	Loss            float64
 	// UplinkMbit is the keepers' --uplink.
@@ -118,7 +119,7 @@ func takeTurn(ctx context.Context, name string, s system, config Config) error {
 		for i, run := range parts {
 			all.Go(func() { lines[i], errs[i] = run() })
 		}
-		lines[len(parts)], errs[len(parts)] = s.servers().UseDuring(config.Duration)
+		lines[len(parts)], errs[len(parts)] = s.servers().UseDuring(max(config.Duration, load.Rest))
 		all.Wait()
 		fmt.Fprintf(config.Out, "%s %v: %s\n", filepath.Base(name), load, strings.Join(lines, "; "))
 		if err := errors.Join(errs...); err != nil {
@@ -135,9 +136,9 @@ type pinned struct {
 }
 
 func (p pinned) Start(server int, cmd *exec.Cmd) error {
-	cpus := p.others
-	if server == 0 {
-		cpus = p.first
+	cpus := p.first
+	if others := strings.Split(p.others, "/"); server > 0 {
+		cpus = others[min(server, len(others))-1]
 	}
 	if cpus != "" {
 		cmd.Args = append([]string{"taskset", "-c", cpus}, cmd.Args...)

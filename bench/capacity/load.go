@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Load is what one server is offered.
@@ -19,6 +20,8 @@ type Load struct {
 	Alone bool
 	// Reading has the authors cite the heads that a keeper shows, as phones do.
 	Reading bool
+	// Rest, if it is longer than the load, is after how long the CPU and the memory are measured.
+	Rest time.Duration
 	// Only, unless empty, is a part of the names of the systems that get this load.
 	Only string
 }
@@ -34,6 +37,8 @@ func ParseLoad(text string) (load Load, err error) {
 			load.Sends, err = parseCount(value)
 		case "readers":
 			load.Readers, err = parseCount(value)
+		case "rest":
+			load.Rest, err = time.ParseDuration(value)
 		case "cold":
 			load.Cold = true
 		case "alone":

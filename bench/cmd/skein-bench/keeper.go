@@ -18,7 +18,7 @@ func keeperCommand(ctx context.Context, args []string) error {
 	flags.IntVar(&config.Rounds, "rounds", 3, "how often the systems take turns")
 	flags.DurationVar(&config.Duration, "duration", 3*time.Second, "how long each load lasts")
 	flags.StringVar(&config.CPUs, "cpus", "", "the CPUs of the server that is measured, such as 0-3; start this command on others, with taskset")
-	flags.StringVar(&config.OtherCPUs, "other-cpus", "", "the CPUs of the other two servers")
+	flags.StringVar(&config.OtherCPUs, "other-cpus", "", "the CPUs of the other two servers, such as 4-7/8-11 for four each")
 	flags.Float64Var(&config.Loss, "loss", 0, "the share of a keeper's phones' packets that is lost each way, such as 0.15")
 	flags.IntVar(&config.ColdRate, "cold-rate", 4000, "the rate at which phones get their first resumption tickets, before a load is timed")
 	flags.UintVar(&config.UplinkMbit, "uplink", 100_000, "the keepers' uplink in Mbit/s, of which backlogs get a third")
