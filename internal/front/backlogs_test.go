@@ -30,3 +30,20 @@ func TestALateEngineGivesBacklogsLittleOfEachStep(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowersDoNotWaitBehindBacklogs(t *testing.T) {
+	in, work := newInbox(), Work{}
+	ran := map[session.Effort]int{}
+	for _, effort := range []session.Effort{session.Heavy, session.Slight} {
+		for range 100 {
+			in.putCall(effort, func(mono.Time) { ran[effort]++ })
+		}
+	}
+	in.take(&work)
+	for _, call := range work.CallsBack {
+		call(0)
+	}
+	if ran[session.Slight] != 100 || ran[session.Heavy] != 14 {
+		t.Errorf("a step with no deposits runs %v", ran)
+	}
+}

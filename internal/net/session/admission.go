@@ -25,6 +25,9 @@ const (
 	leastRate, packetsPerSession = 5, 128
 	// The bucket holds burstTime of the rate, and at least leastBurst. The limit ends after limitLife in which it is neither cut nor binds.
 	burstTime, leastBurst, limitLife = 200 * time.Millisecond, 8, 2 * time.Second
+	// A server is strained from when it has been behind for strainAfter, until it has not been for strainLife. It then sends no spares
+	// and no parity, repeats more slowly, and has its callers do the same.
+	strainAfter, strainLife = 500 * time.Millisecond, 2 * time.Second
 	// ratesMemory is over about how long sessions and packets are counted.
 	ratesMemory = 500 * time.Millisecond
 	// A new caller must leave fullEnough of the bucket, and one that has waited for halfwayAge half as much.
@@ -81,6 +84,9 @@ type admission struct {
 	packetRate, admitRate flow.Meter
 	// takenAt is when the bucket was last too low for a new caller.
 	cutAt, takenAt mono.Time
+	// The server was last not behind at calmAt, and is strained until strainedUntil.
+	calmAt, strainedUntil mono.Time
+	strained              bool
 	// knocks counts those that were admitted since the last other hello.
 	knocks int
 	// bookedUntil is, for each priority, when the last caller that was refused would have its turn.
@@ -91,6 +97,7 @@ type admission struct {
 func (e *Endpoint) Waited(now mono.Time, delay time.Duration) {
 	a := &e.admission
 	a.review(now)
+	e.server.SetStrained(a.strained)
 	if a.told = true; !a.sampled || delay < a.leastDelay {
 		a.leastDelay, a.sampled = delay, true
 	}
@@ -104,7 +111,13 @@ func (a *admission) review(now mono.Time) {
 	}
 	a.fill(now)
 	a.packetRate.Add(now, ratesMemory, float64(a.packets))
-	switch behind := a.leastDelay > standingDelay; {
+	behind := a.leastDelay > standingDelay
+	if !behind || length > strainAfter { // one long pause is no strain
+		a.calmAt = now
+	} else if a.strained || now.Sub(a.calmAt) >= strainAfter {
+		a.strainedUntil = now.Add(strainLife)
+	}
+	switch a.strained = now < a.strainedUntil; {
 	case behind && a.leastDelay < a.lastDelay*7/8:
 	case behind:
 		rate := a.admitRate.Rate(now, ratesMemory)

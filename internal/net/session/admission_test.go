@@ -140,3 +140,37 @@ func TestACallerReachesAServerThatDropsKnocks(t *testing.T) {
 		}
 	}
 }
+
+// strain plays while the server reads its packets late.
+func (l *line) strain(duration time.Duration) {
+	for range duration / (period / 2) {
+		l.ends[server].Waited(l.now, 2*standingDelay)
+		l.run(period/2, nil)
+	}
+}
+
+func TestBothEndsRepeatLittleWhileTheServerIsStrained(t *testing.T) {
+	l := newLine(1, linktest.Unsigned{})
+	to := Server{l.ends[server].self.key, addrs[server]}
+	ask := func() { l.ends[phone].Call(l.now, &Call{To: to, Request: []byte{1}, Done: func(mono.Time, []byte) {}}) }
+	l.call(t, 0, 10)
+	l.strain(time.Second)
+	ask()
+	l.strain(time.Second / 2)
+	ask()
+	l.sent = [2][][]byte{}
+	l.run(time.Millisecond, nil)
+	l.loss = 1
+	if l.strain(3 * time.Second); len(l.sent[phone]) > 5 || len(l.sent[server]) > 5 || l.ends[phone].Failing(to) || !l.ends[phone].Queued(l.now, to) {
+		t.Errorf("they have sent %d and %d packets, and the server fails: %v", len(l.sent[phone]), len(l.sent[server]), l.ends[phone].Failing(to))
+	}
+}
+
+func TestAPauseOfTheServerIsNoStrain(t *testing.T) {
+	l := newLine(1, linktest.Unsigned{})
+	l.strain(2 * period)
+	l.run(5*time.Second, nil)
+	if l.strain(2 * period); l.ends[server].admission.strained {
+		t.Error("it is strained")
+	}
+}

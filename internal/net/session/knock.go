@@ -137,10 +137,10 @@ func (c *caller) sendHello(now mono.Time, knocks bool) {
 	}
 }
 
-// Queued reports whether the calls to a server wait for their turn, since it or another server has said that it is busy.
+// Queued reports whether the calls to a server wait for their turn: it is strained, or it or another has said that it is busy.
 func (e *Endpoint) Queued(now mono.Time, server Server) bool {
 	c := e.callers[server]
-	return c != nil && c.waitsInLine(now)
+	return c != nil && (c.waitsInLine(now) || c.stream != nil && c.stream.peerStrained && now.Sub(c.stream.heardAt) < busyMemory)
 }
 
 // IsBusy reports whether a packet is a server's word that it is busy.

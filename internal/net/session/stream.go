@@ -25,6 +25,8 @@ const (
 	welcomeOverhead      = idEnd + replySize + counterSize + firstAck + macSize
 	// inTunnel takes the place of the pause between pings in the packets of a caller whose way loses nothing.
 	inTunnel = math.MaxUint8
+	// underStrain takes its place in those of a server that is strained. An older caller takes it for a long pause.
+	underStrain = inTunnel - 1
 )
 
 // stream is one end of a session, once it has keys.
@@ -40,6 +42,8 @@ type stream struct {
 	heardAt           mono.Time
 	// pingPause is the least that the other end asks for.
 	pingPause time.Duration
+	// peerStrained is true if the other end's latest packet has said that it is.
+	peerStrained bool
 	// broken is true once the other end has said goodbye or broken the rules, or the counter has run out.
 	broken bool
 
@@ -93,14 +97,20 @@ func (s *stream) sendAck(more func([]byte) []byte) {
 	})
 }
 
-// pauseByte returns the seconds that a server asks its callers to leave between pings, or inTunnel.
+// pauseByte returns the seconds that a server asks its callers to leave between pings, or inTunnel, or underStrain.
 func (s *stream) pauseByte() byte {
 	e := s.endpoint
 	if e.stall > 0 && s.header[0] == kindToServer {
 		return inTunnel
 	}
-	return byte(min(len(e.guests)*e.config.Shares/pingRate, inTunnel-1))
+	if e.admission.strained {
+		return underStrain
+	}
+	return byte(min(len(e.guests)*e.config.Shares/pingRate, underStrain-1))
 }
+
+// thrifty reports whether further packets would only add to the load of one of the two ends.
+func (s *stream) thrifty() bool { return s.peerStrained || s.endpoint.admission.strained }
 
 // sayGoodbye sends an empty packet, unless the other end has had only hellos.
 func (s *stream) sayGoodbye() {
@@ -127,7 +137,7 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 	r := wire.NewReader(content)
 	a := ack{newest: r.Uvarint(), got: r.Uvarint()}
 	pause := r.Byte()
-	s.pingPause = time.Duration(pause) * time.Second
+	s.pingPause, s.peerStrained = time.Duration(pause)*time.Second, pause == underStrain
 	a.trip, a.base, a.bits = time.Duration(min(r.Uvarint(), 60_000))*time.Millisecond, r.Uvarint(), r.Sized()
 	if r.Err() == nil {
 		s.acknowledged(now, a)

@@ -166,11 +166,18 @@ func (s *Sender) schedule(now mono.Time) {
 // number shows the reader which cells were lost at the end of a run, and its flags that the sender waits for credit.
 func (s *Sender) probe(now mono.Time) mono.Time {
 	s.quietSince = cmp.Or(s.quietSince, now)
-	if now >= s.quietSince.Add(backoff(s.trip, s.probes)) {
+	if now >= s.quietSince.Add(s.probePause()) {
 		s.probes++
 		s.sendProbe(now)
 	}
-	return max(s.quietSince.Add(backoff(s.trip, s.probes)), now.Add(time.Millisecond))
+	return max(s.quietSince.Add(s.probePause()), now.Add(time.Millisecond))
+}
+
+func (s *Sender) probePause() time.Duration {
+	if s.server.strained { // the report may have been dropped, or be waiting
+		return backoff(s.trip, s.probes+eagerProbes)
+	}
+	return backoff(s.trip, s.probes)
 }
 
 func (s *Sender) sendProbe(now mono.Time) {
@@ -209,7 +216,7 @@ func (s *Sender) takeTurn(now mono.Time, turn int) {
 	}
 	s.noteBacklog(s.hasWork())
 	group, parities := 0, 0
-	if !s.backlog && !run.loading && len(run.bytes) > 0 {
+	if !s.backlog && !run.loading && !s.server.strained && len(run.bytes) > 0 {
 		group = min(len(cells), maxGroup)
 		parities = min(paritiesFor(group, s.loss), int(s.credit-s.sent)-len(cells))
 	}

@@ -44,6 +44,9 @@ type Server struct {
 	// flushLimit, unless 0, is the number of cells after which a Flush ends.
 	flushLimit uint64
 
+	// strained is that of SetStrained.
+	strained bool
+
 	// These are scratch space, which all senders share.
 	run     run
 	request request
@@ -75,6 +78,9 @@ func (s *Server) SetBudget(rate float64) {
 // SetFlushLimit has each Flush end once it has sent about so many cells. Deadline is then due at once, and the driver can
 // handle other packets first. Zero means no limit.
 func (s *Server) SetFlushLimit(cells uint64) { s.flushLimit = cells }
+
+// SetStrained says whether the server is short of CPU. It then sends no parity, and probes more rarely.
+func (s *Server) SetStrained(strained bool) { s.strained = strained }
 
 // Charge takes bytes that were sent outside any stream, such as the answers to calls, from the budget. They never wait
 // for streams. They count for half of the budget at most, so that streams go on however many calls there are.

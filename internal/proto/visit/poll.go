@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -10,6 +11,9 @@ import (
 
 // A keeper whose answer did not settle a question is asked again after firstPause, and then ever more rarely.
 const firstPause, longestPause = 50 * time.Millisecond, 10 * time.Second
+
+// A keeper that is overloaded is asked again after busyPause at the earliest, unless the app waits. A poll excuses it for up to longestQueue.
+const busyPause, longestQueue = time.Second, 3 * time.Minute
 
 // poll puts one question to all three keepers, until two have given answers that count together.
 type poll struct {
@@ -21,6 +25,8 @@ type poll struct {
 	longStuck, young bool
 	// queued is true while enough keepers are alive, and it waits for its turn at one that is busy.
 	queued bool
+	// queuedAt is when that first was so, or 0.
+	queuedAt mono.Time
 }
 
 // voter is one keeper's part in a poll.
@@ -86,12 +92,19 @@ func (p *poll) willing(g *guest) (willing int) {
 	return willing
 }
 
-// waitsInLine reports whether too few keepers have answered, and one of the others has said when to come back.
-func (p *poll) waitsInLine(now mono.Time, g *guest) (queued bool) {
-	for seat, v := range p.voters {
-		queued = queued || v.call != nil && g.Sessions.Queued(now, session.Server(g.keepers[seat]))
+// waitsInLine reports whether no two keepers agree yet, and overload explains that.
+func (p *poll) waitsInLine(now mono.Time, g *guest) bool {
+	if p.answered() || p.refusal() != 0 || !g.queued(now, 0) && !g.queued(now, 1) && !g.queued(now, 2) {
+		return false
 	}
-	return queued && p.replies() < fleet.Quorum
+	p.queuedAt = cmp.Or(p.queuedAt, now)
+	return now.Sub(p.queuedAt) < longestQueue
+}
+
+// answered reports whether two keepers have.
+func (p *poll) answered() bool {
+	_, _, ok := p.agreed(func(int) bool { return true })
+	return ok
 }
 
 // replies counts the keepers that have answered under some view.

@@ -103,3 +103,39 @@ func TestAKeeperThatHasAnsweredIsNotAskedAgainWhileAnotherIsOnlySlow(t *testing.
 		t.Errorf("it was asked %d times", looks)
 	}
 }
+
+// Keepers that stay behind admit five sessions a second.
+func TestPhonesThatWaitInLineAreNotStuckAndAllGetIn(t *testing.T) {
+	w := newWorld(t, 1)
+	lag := func(steps int, check func()) {
+		for range steps {
+			for _, k := range w.keepers {
+				k.endpoint.Waited(w.now, time.Second)
+			}
+			w.run(trip/2, nil)
+			check()
+		}
+	}
+	lag(5, func() {})
+	var phones []*node
+	for range 60 {
+		p := w.phone()
+		p.visitor.LostTouch(w.now)
+		phones = append(phones, p)
+	}
+	waiting := 0
+	count := func() {
+		waiting = 0
+		for _, p := range phones {
+			if waiting += int(flag(!p.visitor.Current())); p.visitor.Stuck() {
+				t.Fatal("a phone would link")
+			}
+		}
+	}
+	if lag(80, count); waiting < 20 {
+		t.Fatalf("only %d have waited for longer than a look's patience", waiting)
+	}
+	if lag(520, count); waiting > 0 {
+		t.Errorf("%d still wait after 30 s", waiting)
+	}
+}
