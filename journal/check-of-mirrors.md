@@ -43,7 +43,7 @@ Phones still synced. The cases use a channel that takes 3% of an uplink.
 
 ## Mistakes of the cases
 
-These changes were made to the new cases after they had failed or missed their setting. Nobody else has checked them.
+These changes were made to the new cases after they had failed or missed their setting. The second and third have had [a second look](second-look-at-loosened-cases.md).
 
 | The case | Why it was wrong | Now |
 | --- | --- | --- |

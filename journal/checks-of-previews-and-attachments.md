@@ -42,3 +42,5 @@ In each, a fault that aims at the top uploaders wiped or rolled back keepers whi
 It left out runs in which a keeper might lose a message, but knew only the faults that aim at keepers by name.
 
 `checkKept` now demands that two keepers have ever had the message on disk. It leaves out no run, so it also covers those with wipes, changes of the fleet and brief wakers. All 200 seeds pass.
+
+We planted a fault for each changed check. A preview that asks no second keeper failed 3 of 40 seeds. A skip that forgets what was previewed passed 60 seeds, since few skips reach a previewed message, and lost 7 messages in seed 95000122. That seed is now pinned.

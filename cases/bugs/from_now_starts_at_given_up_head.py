@@ -25,7 +25,9 @@ def case(net):
         b.ok("POST", "/give-up"), sleep(1)
     c.ok("POST", "/v1/node/sleep")  # so that F borrows the cut of B, which is otherwise left to chance
     f = Node(net).start().join(b, from_now=True)
-    linked([b, f]), f.call("POST", "/sync?wait=15"), c.ok("POST", "/v1/node/wake"), linked([b, c, f])
+    linked([b, f]), f.call("POST", "/sync?wait=15"), c.ok("POST", "/v1/node/wake")
+    if not until(lambda: all(len(n.status()["neighbours"]) >= 2 for n in (b, c, f)), 60):  # C and F have never met, and can take 37 s to link
+        raise RuntimeError("the members did not link within 60 s")
     if "asleep" in sys.argv[2:]:
         f.ok("POST", "/v1/node/sleep")
     news = [c.send(f"news {i}") for i in range(20) if not sleep(0.2)]
@@ -39,4 +41,4 @@ def case(net):
     return not lacks and not late, (f"F lacks {len(set(lacks) & set(backlog))} of A's 100 and {len(set(lacks) & set(news))} of 21 new messages; {len(late)} new ones are marked late; "
                                     f"Sync gives {f.call('POST', '/sync?wait=10')[0]}; {f.brief()}")
 
-launch(case)
+launch(case, 280)

@@ -19,7 +19,7 @@ def case(net):
         control or net.inside(n.ns, lambda: sh("nft", "-f", "-", text=NAT))
         n.start()
     links = lambda n: {k["key"] for k in n.status()["neighbours"]}
-    for _ in range(8):  # the links are drawn, so try a few channels
+    for _ in range(40):  # the links are drawn, and form a ring in about one channel of seven
         nodes[0].create()
         for a, b in zip(nodes, nodes[1:]):
             b.join(a)
@@ -37,4 +37,4 @@ def case(net):
     took = now() - began
     return state == "confirmed" and took > 5, f"{state} after {took:.2f} s, with one of three others frozen since just before the send"
 
-launch(case)
+launch(case, 450)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A channel of 150 phones has an introducer and seven keepers, and most phones follow those with no links. Three followers write, at 10% loss. A mirror is killed, then a seat,
 and then the whole fleet, which later returns.
-Right (docs/mirrors.md, docs/keepers.md): ephemeral messages pass between followers and the mesh, at most once. Nothing repairs them, so 95% must do. Without keepers, followers' messages reach
+Right (docs/mirrors.md, docs/keepers.md): ephemeral messages pass between followers and the mesh, at most once. With no loss, every follower gets them. The mesh passes each to four random neighbours, so 95% of all phones must do. Without keepers, followers' messages reach
 all phones and are confirmed. In the end they are kept too, every log is whole and in order, and phones follow again within five minutes, which is their longest pause between two requests for room."""
 import sys
 sys.dont_write_bytecode = True
@@ -22,9 +22,14 @@ def case(net: Net) -> tuple[bool, str]:
     note(f"{len(followers(phones))} follow")
 
     for kind, sender in ("follower", authors[0]), ("mesh member", next(p for p in phones if len(p.status()["neighbours"]) > 2)):
+        following = set(followers(phones)) - {sender}
+        sleep(2)  # a phone drops its links before its stream has opened
         sender.ok("POST", "/ephemeral", kind.encode()), sleep(2)
+        missed = [p for p in following & set(followers(phones)) if kind not in heard[p]]
+        record.expect(not missed, f"with no loss, {len(missed)} followers miss a {kind}'s ephemeral message")
         copies = collections.Counter(heard[p].count(kind) for p in phones if p is not sender)
         record.expect(max(copies) == 1 and copies[1] >= 0.95 * len(phones), f"phones got so many copies of a {kind}'s ephemeral message: {dict(copies)}")
+        note(f"{copies[0]} miss a {kind}'s ephemeral message")
 
     def flows(when: str) -> None:
         began, ids = now(), [record.send(author) for author in authors]

@@ -78,16 +78,24 @@ class FleetOnDisks(Fleet):
     def do_wipe(self, k: Node) -> None:
         k.kill(), k.losses.append(micros()), shutil.rmtree(k.dir), self.start(k)
 
+    def spoil_logs(self, k: Node) -> None:
+        for path in glob.glob(k.dir + "/log/*/*.log")[::16]:
+            with open(path, "r+b") as f:
+                size = f.seek(0, os.SEEK_END)
+                f.seek(size // 2), f.write(os.urandom(size - size // 2))
+
+    def do_lone_damage(self, k: Node) -> None:
+        """The other two run on, so the fleet must mend itself with no operator."""
+        k.kill(), k.losses.append(micros()), self.spoil_logs(k), self.start(k)
+
     def do_damage(self, k: Node) -> None:
-        def harm() -> None:
-            for path in glob.glob(k.dir + "/log/*/*.log")[::16]:
-                with open(path, "r+b") as f:
-                    size = f.seek(0, os.SEEK_END)
-                    f.seek(size // 2), f.write(os.urandom(size - size // 2))
-        self.lose(k, harm)
-        # Both others have restarted or been cut off, so the shards with damage wait for the operator, who loses nothing by this.
-        if until(lambda: all(s["status"] and s["status"]["ready"] + s["status"]["stuck"] == 60 for s in json.loads(self.command("status", "--json"))["keepers"]), 30, 0.5):
-            sleep(3), self.command("accept-loss")
+        """Both others have restarted or been cut off, so the shards with damage may be stuck, as docs/keepers.md says. The operator then acts, and must lose nothing."""
+        def statuses() -> list[dict | None]:
+            return [each["status"] for each in json.loads(self.command("status", "--json"))["keepers"]]
+        self.lose(k, lambda: self.spoil_logs(k))
+        until(lambda: all(s and s["ready"] + s["stuck"] == 60 for s in statuses()), 30, 0.5), sleep(3)
+        if stuck := max(s["stuck"] for s in statuses() if s):
+            print(f"{stuck} shards are stuck"), self.command("accept-loss")
 
     def do_full(self, k: Node) -> None:
         """Two disks fill up. Then all lose power, and start on those full disks."""

@@ -54,3 +54,8 @@ deposit that they are about to confirm. Refusing receipts for the list would mak
 3. Asked by a member that waits at the hole, it replaces its noted heads by what they cite. Any two keepers include one that gave a receipt, so no kept message is skipped.
 
 It is still only a part of a fix. `Sync` fails again when either sound keeper is down or replaced, and as soon as one app gives the record up and writes. And a push could announce a message that the next `Sync` does not bring.
+
+## A fifth look
+
+Another model read the case and the four looks, and found no safe fix either. It tried one further idea on paper: a `Sync` could succeed if all that it lacks is parked behind a reported ID.
+But that also passes a kept question that two keepers have lost, so the app would be told that it has everything while it lacks a confirmed message. The expected failure stays.

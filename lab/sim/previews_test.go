@@ -18,6 +18,10 @@ func TestAPreviewIsKeptThoughItsKeepersLoseTheirDisksMeanwhile(t *testing.T) {
 	}
 }
 
+func TestWhatWasPreviewedBeforeASkipEntersTheLog(t *testing.T) {
+	trySeed(t, Drawing{Size: 1, Keepers: true, Previews: true, MockCiphers: true}, 95000122)
+}
+
 func TestASkippersOwnMessageEntersItsLogBeforeItsAnswers(t *testing.T) {
 	trySeed(t, Drawing{Size: 1, Brief: true, Previews: true, MockCiphers: true}, 3013)
 }
