@@ -23,6 +23,9 @@ const (
 	firstAsk, asksPerSecond = 3 * time.Second, 500
 	// The pause after that is secondAsk, and doubles up to rarestAsk. It begins anew only once the member has followed for rarestAsk.
 	secondAsk, rarestAsk = 10 * time.Second, 5 * time.Minute
+	// When a channel turns busy after calmFor, its members ask streamHaste times as soon as they first did. Their last answer may be from a
+	// time when far more were awake.
+	calmFor, streamHaste = 5 * time.Second, 10
 	// The mesh keeps a core of one corePart-th of the size from which members follow, which is 16.
 	corePart = 6
 	// A follower that lacks joins links for them after joinsWait, and a random part of joinsWaitEach for each member.
@@ -36,6 +39,8 @@ type following struct {
 	// askAt, unless 0, is when a member of the mesh next asks for room. AskPause was the last pause, or 0.
 	askAt    mono.Time
 	askPause time.Duration
+	// calmAt, unless 0, is since when it has been in the mesh of a channel that is not busy.
+	calmAt mono.Time
 	// returnedAt is when it last left the mesh to follow.
 	returnedAt mono.Time
 	// served is true if following brought the member all that it needs when that was last looked at.
@@ -109,8 +114,9 @@ func (c *Channel) tickFollowing(now mono.Time) {
 	c.prolongVisit(now)
 	switch {
 	case !c.meshed() || !(*visited)(c).Large() || c.settings.Joining || c.needsMesh():
-		c.askAt = 0
+		c.askAt, c.calmAt = 0, 0
 	case c.askAt == 0:
+		c.calmAt = now
 		if c.returnedAt != 0 && now.Sub(c.returnedAt) > rarestAsk {
 			c.askPause, c.returnedAt = 0, 0
 		}
@@ -120,12 +126,21 @@ func (c *Channel) tickFollowing(now mono.Time) {
 		if c.planAsk(now); c.mayFollow() {
 			c.visitor.AskForRoom(now, c.node.rand.IntN(fleet.Seats), c.returnToFeed)
 		}
+	case !c.election.Busy(now):
+		c.calmAt = cmp.Or(c.calmAt, now)
+	case c.calmAt != 0:
+		if now.Sub(c.calmAt) >= calmFor {
+			c.askAt = min(c.askAt, now.Add(c.askDelay()/streamHaste))
+		}
+		c.calmAt = 0
 	}
 }
 
-func (c *Channel) planAsk(now mono.Time) {
+func (c *Channel) planAsk(now mono.Time) { c.askAt = now.Add(c.askPause + c.askDelay()) }
+
+func (c *Channel) askDelay() time.Duration {
 	span := max(firstAsk, time.Duration(c.members)*time.Second/asksPerSecond)
-	c.askAt = now.Add(c.askPause + time.Duration(c.node.rand.Int64N(int64(span))))
+	return time.Duration(c.node.rand.Int64N(int64(span)))
 }
 
 // mayFollow reports whether the member's links do nothing that the keepers would not.
