@@ -115,7 +115,7 @@ func (o origin) Reads() *feed.Server {
 	return o.desk.Reads()
 }
 
-func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
+func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int, brisk bool) []byte {
 	if guide != nil && o.Large() {
 		guide.Crowd, guide.EndsJoins, guide.Members = true, o.EndsJoins(), o.someMembers(now)
 		guide.Epoch, guide.Census = o.steadyCensus()
@@ -123,7 +123,7 @@ func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 		guide.Core = a.core(a.awake(now, followers, len(o.Peers()), size), size)
 	}
 	followed := guide != nil && guide.Crowd && followers > len(o.Peers())
-	o.SetFollowed(followed, followed && guide.Room)
+	o.SetFollowed(followed, followed && brisk)
 	encoded := guide.Append(nil)
 	o.Desk().NeedReads().SetGuide(now, feed.Guide{Bytes: encoded, Crowd: guide != nil && guide.Crowd})
 	return encoded

@@ -63,7 +63,7 @@ type Publisher interface {
 // Packer holds the deposits that a keeper is to pack, since the channel has no crew or that is slow. Its zero value holds none.
 type Packer struct {
 	// Followed is true while most members follow the keepers. The packer then does not wait for a carrier that the mesh holds back, and
-	// the other seats forward all and soon cover for it. Brisk is true if the fleet also has room. Bundles then come sooner.
+	// the other seats forward all and soon cover for it. Brisk is true if the fleet also has egress to spare. Bundles then come sooner.
 	Followed, Brisk bool
 	// unpacked holds them, oldest first. They are next looked at at packAt.
 	unpacked []deposit

@@ -26,6 +26,9 @@ const (
 	addAbove, dropBelow, peakMemory = 0.4, 0.2, 30 * time.Second
 	// The fleet has room for followers while the channel's take under roomBelow of what all its keepers could give it.
 	roomBelow = 0.6
+	// Short gaps between bundles make a follower cost briskCost times as much. They end at a share of briskUpTo, and begin again under briskBelow.
+	// That share is averaged over about shareReviews, since a change of packer upsets it for a moment.
+	briskCost, briskUpTo, briskBelow, shareReviews = 1.3, 0.66, 0.45, 20
 	// A mirror that has not reported for silentAfter is replaced. A keeper that was silent or has declined is left alone for restFor.
 	silentAfter, restFor = 1500 * time.Millisecond, 10 * time.Second
 	// From sparingMirrors, phones do not read from the seat that packs, whose uplink then goes to the mirrors.
@@ -58,8 +61,8 @@ type Origin interface {
 	// Reads returns the server of its feed, which may be nil.
 	Reads() *feed.Server
 	// Guide completes a guide and has the readers told of it. It takes nil if there is none, and returns the encoding.
-	// Followers counts those of all the channel's servers.
-	Guide(now mono.Time, guide *visit.Guide, followers int) []byte
+	// Followers counts those of all the channel's servers. Brisk is true if the fleet can afford to send them short bundles.
+	Guide(now mono.Time, guide *visit.Guide, followers int, brisk bool) []byte
 }
 
 // roster is one seat's account of a channel's mirrors.
@@ -80,6 +83,9 @@ type roster struct {
 	peak   float64
 	peakAt mono.Time
 	guide  []byte
+	// share is the average part of the fleet's supply that the channel's followers take.
+	share float64
+	brisk bool
 	// joins is that of the guide. It is next counted at joinsAt.
 	joins   uint64
 	joinsAt mono.Time
@@ -141,7 +147,7 @@ func (r *roster) review(now mono.Time) bool {
 	}
 	if origin == nil {
 		if r.origin != nil {
-			r.origin.Guide(now, nil, 0)
+			r.origin.Guide(now, nil, 0, false)
 		}
 		return false
 	}
@@ -168,7 +174,13 @@ func (r *roster) review(now mono.Time) bool {
 			reserve += own.budget
 		}
 	}
-	r.guide = origin.Guide(now, r.makeGuide(now, origin, following < roomBelow*(supply+reserve)), followers)
+	share := following / (supply + reserve)
+	r.share += (share - r.share) / shareReviews
+	if r.brisk { // longer gaps would make room
+		share /= briskCost
+	}
+	r.brisk = r.share < briskBelow || r.brisk && r.share < briskUpTo
+	r.guide = origin.Guide(now, r.makeGuide(now, origin, share < roomBelow), followers, r.brisk && share < roomBelow)
 	return len(r.posts) > 0 || s.deservesRoster(now, origin)
 }
 
