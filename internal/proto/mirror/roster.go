@@ -176,7 +176,8 @@ func (r *roster) review(now mono.Time) bool {
 	}
 	share := following / (supply + reserve)
 	r.share += (share - r.share) / shareReviews
-	if r.brisk { // longer gaps would make room
+	reads := origin.Reads()
+	if r.brisk && reads != nil && reads.Busy() { // longer gaps would make room
 		share /= briskCost
 	}
 	r.brisk = r.share < briskBelow || r.brisk && r.share < briskUpTo
