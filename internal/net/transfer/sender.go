@@ -35,7 +35,7 @@ type Sender struct {
 	queued   bool
 	queuedAt mono.Time
 	closed   bool
-	// favoured is true if it goes before the senders with a backlog, even while it has one itself.
+	// favoured is true if it goes before the senders with a backlog, even while it has one itself. With none, it goes before all.
 	favoured bool
 
 	streams map[uint64]*Stream

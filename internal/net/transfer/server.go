@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/flow"
@@ -157,9 +158,12 @@ func (s *Server) next(now mono.Time) *Sender {
 
 func (s *Server) enqueue(now mono.Time, sender *Sender) {
 	sender.queued, sender.queuedAt = true, now
-	if sender.backlog && !sender.favoured {
+	switch {
+	case sender.backlog && !sender.favoured:
 		s.backlogged = append(s.backlogged, sender)
-	} else {
+	case !sender.backlog && sender.favoured: // its reader has followers of its own
+		s.fresh = slices.Insert(s.fresh, 0, sender)
+	default:
 		s.fresh = append(s.fresh, sender)
 	}
 }

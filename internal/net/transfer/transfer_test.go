@@ -111,6 +111,40 @@ func TestParityReplacesAnyLostCellsOfARun(t *testing.T) {
 	}
 }
 
+func TestACellThatParityHasOvertakenIsNotReadAgain(t *testing.T) {
+	content := randomBytes(2 * cellRoom)
+	p, discarded := newPair(Bytes{content}), 0
+	p.reader.window.loss.recent = 0.15
+	p.reader.OnDiscard(func(bytes int) { discarded += bytes })
+	var late packet
+	p.round(t, func(i int) bool {
+		late = p.cells[0]
+		return i == 0
+	})
+	fresh, err := p.flow.Receive(p.now, late.number, late.content)
+	if !fresh || err != nil || discarded > 0 || !bytes.Equal(p.sink.bytes, content) {
+		t.Errorf("it is fresh: %v, with the error %v; %d bytes were discarded, and %d written", fresh, err, discarded, len(p.sink.bytes))
+	}
+}
+
+func TestAFavouredSessionsNewBytesLeaveFirst(t *testing.T) {
+	var server Server
+	var order []int
+	now := mono.Time(time.Hour)
+	for i := range 3 {
+		sender := server.NewSender(func(uint32, []byte) { order = append(order, i) })
+		if stream := sender.Open(1, Bytes{randomBytes(100)}); i == 2 {
+			stream.Favour()
+		}
+		if _, err := sender.Receive(now, 1, (&request{credit: 10, pace: 1000, from: 1, through: 1}).append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if server.Flush(now); !slices.Equal(order, []int{2, 0, 1}) {
+		t.Errorf("the sessions have sent in the order %v", order)
+	}
+}
+
 func TestASenderRemembersAWholeWindowInAFewExtents(t *testing.T) {
 	p := newPair(Bytes{randomBytes(20 << 20)})
 	for p.flow.outstanding() < 500 && !p.sink.ended {
