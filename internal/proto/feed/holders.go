@@ -11,10 +11,15 @@ import (
 	"kestrel.example/skein/internal/net/session"
 )
 
+// offerLife is how long a helper expects the reader's first call. It ignores a later one.
+const offerLife = 5 * time.Second
+
 // holder is a node that the reader may read from: a keeper, or a phone that has offered to help.
 type holder struct {
 	fleet.Keeper
 	helper bool
+	// offeredAt is when a helper has last offered.
+	offeredAt mono.Time
 	// mirror is true for one that a guide has named. Its heads are those of the seat that it stands in for.
 	mirror bool
 	// heads holds those that a keeper has last named. They are asked for from askAt on, if a standing read has not brought them by then.
@@ -71,9 +76,16 @@ func (r *Reader) Retry() {
 // KeepersTop is the greatest height in a keeper's log just now, or 0.
 func (r *Reader) AddHelper(now mono.Time, helper fleet.Keeper, keepersTop uint64) {
 	r.keepersTop = keepersTop
-	if !slices.ContainsFunc(r.helpers, func(h *holder) bool { return h.Keeper == helper }) && (len(r.helpers) == 0 || !slices.Contains(r.shunned, helper.Key)) {
-		r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true}), min(r.due, now)
+	if at := slices.IndexFunc(r.helpers, func(h *holder) bool { return h.Keeper == helper }); at >= 0 {
+		r.helpers[at].offeredAt = now
+	} else if len(r.helpers) == 0 || !slices.Contains(r.shunned, helper.Key) {
+		r.helpers, r.due = append(r.helpers, &holder{Keeper: helper, helper: true, offeredAt: now}), min(r.due, now)
 	}
+}
+
+// forgetLapsedOffers drops the helpers that were never called in time. Each would otherwise hold the first slice until it timed out.
+func (r *Reader) forgetLapsedOffers(now mono.Time) {
+	r.helpers = slices.DeleteFunc(r.helpers, func(h *holder) bool { return h.openedAt == 0 && now.Sub(h.offeredAt) > offerLife })
 }
 
 func (r *Reader) keeper(keeper fleet.Keeper) *holder {

@@ -242,7 +242,7 @@ func (r *Reader) wake(now mono.Time) {
 func (r *Reader) Tick(now mono.Time) {
 	r.takeNext()
 	r.due = mono.Never
-	if r.Slicing() {
+	if r.forgetLapsedOffers(now); r.Slicing() {
 		r.tickSlices(now)
 	}
 	r.watchMirror(now)
