@@ -111,3 +111,27 @@ and it sent little to phones whose messages it had.
 
 Each wait that run 3 showed now has a cure: newcomers join through the keepers, followers go on following a late keeper, callers [wait in line](waiting-in-line.md) at a keeper that is behind, and the members of quiet channels
 keep a read standing beside their links. Each was tried with at most 2,400 real phones. **Does the seventh now hold, so that the whole may start?** It needs the same 36 machines.
+
+## Run 4, at e4707088: the seventh holds
+
+**All 271.6 million pairs arrived, and no promise was broken.** The run took 58 core-hours. The outside faults were at 64, 154 and 254 s.
+
+| | Run 3 | Run 4 | Target |
+| --- | --- | --- | --- |
+| Joining had ended on nine machines in ten, s | 53 | 41 | |
+| A typical join, s | 11 | 1.2 | |
+| The last wake had ended everywhere, s | Not by 180 | 36 | |
+| Busy channel: wait, p50 / p99, ms | 236 / 2,236 | 208 / 1,278 | p99 of 400 |
+| Its confirmation of a send that woke its author, p99, ms | 3,015 | 2,499 | 1,000 |
+| Its share of the line in a long catch-up, p50 | 0.58 | 0.39 | 0.4 |
+| Smallest channels: wait, confirmation, wake and push, p99, ms | 12,222; 1,704; 1,667; 2,171 | 764; 1,303; 1,212; 1,860 | 600; 1,000; 1,200; 1,000 |
+| CPU seconds for a million deliveries | 179 | 134 | |
+
+The run does not say what each change gained by itself. The files of those changes have that, at smaller sizes.
+
+## The question for the whole
+
+**Do 400,000 phones keep every promise through five minutes of peak, and where does their time go?** A seventh cannot show three things. The two largest channels have 20,000 members on three seats each.
+The busy one needs most of the fleet as mirrors. And each keeper has 29 siblings, not three.
+
+It takes 224 machines of 8 cores for the phones, as densely as in the seventh, and 30 keepers of 700 Mbit/s, which have the scenario's 21 Gbit/s together. The build is that of run 4, and seven times as many machines fail.
