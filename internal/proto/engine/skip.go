@@ -69,7 +69,7 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 	lacks := func(id wire.ID) bool {
 		return c.held.Lacks(id) && c.Unconfirmed(id) == nil
 	}
-	waivers := boundary.Waivers(c.store.FetchFrom(), lacks, c.seen.Shown)
+	waivers := boundary.Waivers(c.store.FetchFrom(), lacks, c.seen.Wanted)
 	if err := c.store.ReadFault(); err != nil || len(waivers) == 0 { // what seems to be lacking may be here
 		done(err)
 		return
@@ -86,6 +86,9 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 // skipped, and their answers must not get into the log first.
 func (c *Channel) logOwnUnder(height uint64) {
 	for _, b := range slices.Collect(c.outbox.Unlogged) {
+		if b.ID.Height < height && c.horizon.IgnoresCites(b) { // if it is parked, it still waits for what is now skipped
+			c.graph.Unpark(b.ID)
+		}
 		if b.ID.Height < height && !c.holds(b.ID) {
 			c.keepOwn(b)
 		}

@@ -124,7 +124,7 @@ func (b *Boundary) Waivers(floor uint64, lacks, shown func(wire.ID) bool) []stor
 	skipped := store.Waiver{Reason: store.SkippedAhead, Cut: b.Cut.Capped(top), Floor: top + 1, SkipUnder: top + 1, LateUnder: min(top+1, b.LateUnder)}
 	wanted := store.Waiver{Reason: store.Previewed}
 	for _, id := range gaps {
-		if shown(id) && id.Height >= floor {
+		if shown(id) {
 			wanted.Gaps = append(wanted.Gaps, id)
 		} else {
 			skipped.Gaps = append(skipped.Gaps, id)

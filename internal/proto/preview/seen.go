@@ -141,10 +141,16 @@ func (s *Seen) Stored(id wire.ID) bool {
 // Shown reports whether id is among the last MaxShown messages that were previewed.
 func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] }
 
+// Wanted reports whether id is one of those that a skip must not leave out. That goes for all above what the member has trimmed, and
+// above its start. An earlier skip's height is no bound: it may lie above a side branch that was not skipped.
+func (s *Seen) Wanted(id wire.ID) bool {
+	return s.shown[id] && id.Height >= max(s.log.Horizon(), s.log.Waived().Start)
+}
+
 // Lacking returns up to MaxIDs IDs that the log lacks: the heads that the member's messages cite or will cite, and then the
-// previewed messages above what it has trimmed or skipped, latest first.
+// messages of which Wanted is true, latest first.
 func (s *Seen) Lacking() []wire.ID {
-	shown := slices.DeleteFunc(slices.Clone(s.order), func(id wire.ID) bool { return id.Height < s.log.FetchFrom() })
+	shown := slices.DeleteFunc(slices.Clone(s.order), func(id wire.ID) bool { return !s.Wanted(id) })
 	slices.Reverse(shown)
 	ids := slices.DeleteFunc(slices.Concat(s.cited, s.heads, shown), s.log.Has)
 	return ids[:min(len(ids), MaxIDs)]
