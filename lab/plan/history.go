@@ -90,8 +90,10 @@ func (h *History) Under(node int, kind scenario.Kind, now mono.Time) bool {
 
 // Down reports whether a node has no process: it is stopped, gone, or yet to join.
 func (h *History) Down(node int, now mono.Time) bool {
-	return h.any(node, func(hit *Hit) bool { return hit.Kind.Stops() && hit.Covers(now) })
+	return h.any(node, func(hit *Hit) bool { return hit.downs(now) })
 }
+
+func (h *Hit) downs(now mono.Time) bool { return h.Covers(now) && h.Kind.Stops() }
 
 // Running reports whether a node is neither down nor frozen.
 func (h *History) Running(node int, now mono.Time) bool {
