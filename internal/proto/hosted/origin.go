@@ -70,6 +70,14 @@ func (s shelf) Present(visitor fleet.Keeper) {
 	}
 }
 
+// Joins implements [visit.Audience]. While a crowd joins, links would bring the news of its size seconds later.
+// The members of a small channel count themselves.
+func (s shelf) Joins(member wire.Key) {
+	if s.EndsJoins() {
+		s.Count(member)
+	}
+}
+
 // AsksForRoom implements [visit.Audience].
 func (s shelf) AsksForRoom(member wire.Key) {
 	s.attendance.noteAsker(s.Now(), census.Of(s.config.ID, member))

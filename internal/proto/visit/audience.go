@@ -19,6 +19,8 @@ const asNewcomer = 1
 type Audience interface {
 	// Present takes a caller that is staying awake, so that the channel's size includes those with no links.
 	Present(visitor fleet.Keeper)
+	// Joins takes a newcomer that asks whether it needs links.
+	Joins(member wire.Key)
 	// AsksForRoom takes a member of the mesh that would follow.
 	AsksForRoom(member wire.Key)
 	// Overhear takes the frame of an ephemeral message.
@@ -55,6 +57,9 @@ func (d *Desk) guide() []byte {
 func (d *Desk) answerForRoom(now mono.Time, request session.Request, r *wire.Reader) fleet.Refusal {
 	const lateMemory = 3 * time.Second
 	if r.Len() > 0 && r.Byte() == asNewcomer {
+		if d.audience != nil {
+			d.audience.Joins(request.From())
+		}
 		d.answer(request, d.guide())
 		return 0
 	}
