@@ -20,6 +20,8 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 		63188:    "beside full keepers, messages need a receipt",
 		63241:    "at 34% loss, a wake must be long enough for an attach",
 		63277:    "a phone must give the keepers its message",
+		72000177: "at 28% loss, a phone must end two searches in a row for history that has expired",
+		72000345: "at a round trip of 315 ms, a phone must get an answer to its attach",
 		72000379: "the only keeper that took a ticket is wiped",
 		91740168: "at 25% loss, a phone must end its search for a message that nobody holds",
 		94030161: "only a neighbour has a branch, while reads of the keepers bring nothing",
@@ -39,9 +41,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		72000345: "at a round trip of 315 ms, a phone's attach is never answered, and it stays behind; the cause is not traced",
 		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
-		72000177: "at 28% loss, they hold too few to learn that messages have expired, and to borrow them",
 		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
 		91019992: "the fleet has lost the channel, and all its members are brief wakers in tunnels",
 	} {

@@ -48,7 +48,8 @@ func (e Edition) isNewsTo(old Edition) bool {
 // Herald tells each neighbour of the channel's keepers, until it has their list. The zero value costs nothing until Tell.
 type Herald struct {
 	// Keeper is true on a keeper. Its first word to a neighbour names the keepers already, which saves a newcomer a round trip.
-	// A phone first asks whether the neighbour has the list, as nearly all do.
+	// A phone first asks whether the neighbour has the list, as nearly all do. It names the keepers if it has to ask again,
+	// since a link that is so slow may end before another round trip.
 	Keeper bool
 
 	heard mesh.Table[hearing]
@@ -88,7 +89,7 @@ func (h *Herald) Tick(now mono.Time, out pace.Sender, peers []*mesh.Peer, list *
 	for _, p := range peers {
 		if theirs := h.heard.At(p); EditionOf(list).isNewsTo(theirs.Edition) {
 			f := frame.Fleet{Asks: true, Key: list.Fleet, Number: list.Number}
-			if keepers := list.Seats(channel); theirs.answered || h.Keeper {
+			if keepers := list.Seats(channel); theirs.answered || h.Keeper || theirs.quietUntil != 0 {
 				f.Keepers = keepers[:]
 			}
 			if h.telling = true; now >= theirs.quietUntil {
