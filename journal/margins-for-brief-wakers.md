@@ -71,3 +71,10 @@ A stored sweep has a cost too: it covers the members that were connected in its 
 | --- | --- |
 | The fleet has lost the channel, and all members are brief wakers in tunnels. The tunnel, the introducer's cookie and its roster take 1.3 s, and the link is up after 2 to 2.6 s. The wakes last 1.6 to 3.1 s. Attaching the fleet again would end the need to meet. | 93300137 always, and 91019992 at about one timing in three |
 | At over 30% loss in a tunnel, a wake brings a few packets | 94000019 at about half of the timings. 72000176 and 72000228 have little margin. |
+
+## Fresh seeds
+
+We drew 590 seeds of all modes from 97000000, on the build that first forgot lapsed offers. One failed: in 97000320 of `--brief --tunnels`, [a report crossed a claim](bugs/report-crosses-claim.md) by 70 ms.
+
+Seed 3200008 of `--previews --mirrors --keepers` failed at ccd6ab3d, and passes by timing since. A phone previewed a message while its skip was waiting for the keeper's answer, and never fetched it.
+A skip takes its list of previewed IDs when it asks, so that list lacked the message. But so did the list of a second skip, which asked after the preview. We did not find out why.
