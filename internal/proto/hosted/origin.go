@@ -70,6 +70,14 @@ func (s shelf) Present(visitor fleet.Keeper) {
 	}
 }
 
+// Joins implements [visit.Audience]. While a crowd joins, links would bring the news of its size seconds later.
+// The members of a small channel count themselves.
+func (s shelf) Joins(member wire.Key) {
+	if s.EndsJoins() {
+		s.Count(member)
+	}
+}
+
 // AsksForRoom implements [visit.Audience].
 func (s shelf) AsksForRoom(member wire.Key) {
 	s.attendance.noteAsker(s.Now(), census.Of(s.config.ID, member))
@@ -115,7 +123,7 @@ func (o origin) Reads() *feed.Server {
 	return o.desk.Reads()
 }
 
-func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
+func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int, brisk bool) []byte {
 	if guide != nil && o.Large() {
 		guide.Crowd, guide.EndsJoins, guide.Members = true, o.EndsJoins(), o.someMembers(now)
 		guide.Epoch, guide.Census = o.steadyCensus()
@@ -123,7 +131,7 @@ func (o origin) Guide(now mono.Time, guide *visit.Guide, followers int) []byte {
 		guide.Core = a.core(a.awake(now, followers, len(o.Peers()), size), size)
 	}
 	followed := guide != nil && guide.Crowd && followers > len(o.Peers())
-	o.SetFollowed(followed, followed && guide.Room)
+	o.SetFollowed(followed, followed && brisk)
 	encoded := guide.Append(nil)
 	o.Desk().NeedReads().SetGuide(now, feed.Guide{Bytes: encoded, Crowd: guide != nil && guide.Crowd})
 	return encoded
