@@ -69,6 +69,7 @@ func TestWebCallsOfTheAPI(t *testing.T) {
 
 	b.fails(`skein.open({ tunnel: "https://example.org" })`, "bad_request")
 	b.fails(`skein.open({ key: new Uint8Array(5) })`, "bad_request")
+	b.fails(`skein.open({ key: "32" })`, "bad_request") // not 32 zeros
 	b.fails(`skein.open({ signal: AbortSignal.timeout(1) })`, "TimeoutError")
 	b.fails(`skein.destroy()`, "ok")
 	key := eval[string](b.tab, `app.start(options, %q)`, s.ann.Invite())

@@ -39,6 +39,8 @@ interface State {
 /** The longest wait that the node takes, in seconds. Callers bound theirs with a signal. */
 const wait = 3600;
 
+const voidError = () => new SkeinError("not_allowed", "a mute or a ban has overtaken the message, so sending it again needs a new key");
+
 /** Copies a payload, since the caller may change its array while the call waits. */
 function bytesOf(payload: Payload): Bytes {
   if (typeof payload === "string") return new TextEncoder().encode(payload);
@@ -73,9 +75,10 @@ export class Channel {
   async send(payload: Payload, { key, answers = [], signal }: SendOptions = {}): Promise<Sent> {
     const options = { body: bytesOf(payload), key: key || crypto.randomUUID(), query: { answers: answers.join(",") || undefined }, signal };
     const earlier = this.#sends;
-    const sending = unlessAborted(earlier, signal).then(() => this.#api.call<Sent>("POST", `${this.#path}/messages`, options));
+    const sending = unlessAborted(earlier, signal).then(() => this.#api.call<Sent & Pick<State, "state">>("POST", `${this.#path}/messages`, options));
     this.#sends = Promise.allSettled([earlier, sending]).then(() => {});
-    const { id, post, alreadySent = false } = await sending;
+    const { id, post, state, alreadySent = false } = await sending;
+    if (state === "void") throw voidError();
     return { id, post, alreadySent };
   }
 
@@ -116,7 +119,7 @@ export class Channel {
   async #waitFor(id: string, until: "kept" | undefined, { signal }: Abortable): Promise<void> {
     await this.#api.call("GET", `${this.#path}/messages/${encodeURIComponent(id)}`, { query: { wait, until }, signal });
     const { states: [{ state, kept }] } = await this.#api.call<{ states: [State] }>("POST", `${this.#path}/states`, { json: { ids: [id] }, signal });
-    if (state === "void") throw new SkeinError("not_allowed", "a mute or a ban has overtaken the message");
+    if (state === "void") throw voidError();
     if (state === "unknown") throw new SkeinError("not_found", "the node does not hold that message");
     if (until ? !kept : state === "saved") throw new SkeinError("timeout", `the message is not yet ${until ?? "confirmed"}`);
   }

@@ -56,6 +56,7 @@ function checkSupport(): void {
 export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers, key, outboxLimit, files, signal }: OpenOptions = {}): Promise<SkeinNode> {
   checkSupport();
   signal?.throwIfAborted();
+  if (key !== undefined && !(key instanceof Uint8Array)) throw new SkeinError("bad_request", "a key is a Uint8Array of 32 bytes");
   const limited = files && { ...files, signer: new URL(files.signer, location.href).href, maxSize: files.maxSize || DEFAULT_MAX_FILE };
   const options = JSON.stringify({ tunnel: tunnel ?? `wss://${location.host}`, introducers, outboxLimit, files: limited });
   const api = new Api(await Connection.open({ folder, options, key: key && new Uint8Array(key) }));
