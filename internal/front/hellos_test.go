@@ -14,7 +14,7 @@ func (b *bench) setWait(wait time.Duration) {
 // fallBehind has the front read its packets late from now on, and plays until it has found that this lasts.
 func (b *bench) fallBehind() {
 	b.setWait(2 * longWait)
-	for range 2 {
+	for range 3 {
 		time.Sleep(longWait)
 		b.bring(phoneAddr, sessionData)
 	}

@@ -18,9 +18,9 @@ const (
 	period, standingDelay = 100 * time.Millisecond, 40 * time.Millisecond
 	// The line of full handshakes is like a second bucket, which is empty at fullLine. It counts only while they wait for standingDelay, and tickets pass it.
 	fullLine = MaxGreetings / 2
-	// Each such period cuts the rate by a factor, unless the delay is already falling.
-	// Each other one in which it binds raises it by growth, and by as much more for each second since the last cut.
-	cut, growth = 0.8, 0.03
+	// From the second such period in a row, each cuts the rate by a factor. Each other one in which the rate binds raises it by growth,
+	// and by as much more for each second since the last cut. It adds idleGrowth if no packet has waited for half of standingDelay.
+	cut, growth, idleGrowth = 0.8, 0.03, 0.1
 	// The rate is at least leastRate a second, and one session for so many packets, so a server that stays behind shuts nobody out.
 	leastRate, packetsPerSession = 5, 128
 	// The bucket holds burstTime of the rate, and at least leastBurst. The limit ends after limitLife in which it is neither cut nor binds.
@@ -28,6 +28,9 @@ const (
 	// A server is strained from when it has been behind for strainAfter, until it has not been for strainLife. It then sends no spares
 	// and no parity, repeats more slowly, and has its callers do the same.
 	strainAfter, strainLife = 500 * time.Millisecond, 2 * time.Second
+	// A wake with a ticket that ends with its welcome costs only as much as two refusals. So tickets pass the limit while the
+	// server reads under briefSession further packets for each. The socket then drops the surplus, for nothing.
+	briefSession = 3
 	// ratesMemory is over about how long sessions and packets are counted.
 	ratesMemory = 500 * time.Millisecond
 	// A new caller must leave fullEnough of the bucket, and one that has waited for halfwayAge half as much.
@@ -73,13 +76,17 @@ type admission struct {
 	// rate is in sessions a second, or 0 for no limit. Level is the share of the bucket that was full at levelAt.
 	rate, level float64
 	levelAt     mono.Time
-	// The present period began at periodAt. LeastDelay is the least of its delays, if it has had any.
-	periodAt   mono.Time
-	leastDelay time.Duration
-	sampled    bool
+	// The present period began at periodAt. Its delays, if it has had any, range from leastDelay to mostDelay.
+	periodAt              mono.Time
+	leastDelay, mostDelay time.Duration
+	sampled               bool
 	// lastDelay is that of the period before.
 	lastDelay time.Duration
-	// packets counts those of the present period.
+	// In the present period it has read so many packets, of which so many were hellos, and has resumed so many sessions.
+	hellos, resumed          int
+	furtherRate, resumedRate flow.Meter
+	// brief is true while tickets pass the limit.
+	brief                 bool
 	packets               int
 	packetRate, admitRate flow.Meter
 	// takenAt is when the bucket was last too low for a new caller.
@@ -98,7 +105,7 @@ func (e *Endpoint) Waited(now mono.Time, delay time.Duration) {
 	a := &e.admission
 	a.review(now)
 	e.server.SetStrained(a.strained)
-	if a.told = true; !a.sampled || delay < a.leastDelay {
+	if a.told, a.mostDelay = true, max(a.mostDelay, delay); !a.sampled || delay < a.leastDelay {
 		a.leastDelay, a.sampled = delay, true
 	}
 }
@@ -110,7 +117,12 @@ func (a *admission) review(now mono.Time) {
 		return
 	}
 	a.fill(now)
+	// Fewer sessions would not shorten a stall, such as the garbage collector's. In one the server reads far fewer packets than usual.
+	stalls := float64(a.packets)/length.Seconds() < a.packetRate.Rate(now, ratesMemory)/2
 	a.packetRate.Add(now, ratesMemory, float64(a.packets))
+	a.furtherRate.Add(now, ratesMemory, float64(a.packets-a.hellos))
+	a.resumedRate.Add(now, ratesMemory, float64(a.resumed))
+	a.brief = a.furtherRate.Count(now, ratesMemory) < briefSession*a.resumedRate.Count(now, ratesMemory)
 	behind := a.leastDelay > standingDelay
 	if !behind || length > strainAfter { // one long pause is no strain
 		a.calmAt = now
@@ -118,7 +130,7 @@ func (a *admission) review(now mono.Time) {
 		a.strainedUntil = now.Add(strainLife)
 	}
 	switch a.strained = now < a.strainedUntil; {
-	case behind && a.leastDelay < a.lastDelay*7/8:
+	case behind && (stalls || a.lastDelay <= standingDelay || a.leastDelay < a.lastDelay*7/8): // it may pass by itself
 	case behind:
 		rate := a.admitRate.Rate(now, ratesMemory)
 		if a.rate > 0 {
@@ -129,8 +141,12 @@ func (a *admission) review(now mono.Time) {
 		a.rate = 0
 	case a.takenAt >= a.periodAt:
 		a.rate *= 1 + growth*(1+now.Sub(a.cutAt).Seconds())
+		if a.mostDelay < standingDelay/2 {
+			a.rate *= 1 + idleGrowth
+		}
 	}
-	a.periodAt, a.lastDelay, a.leastDelay, a.sampled, a.packets = now, a.leastDelay, 0, false, 0
+	a.periodAt, a.lastDelay, a.leastDelay, a.mostDelay, a.sampled = now, a.leastDelay, 0, 0, false
+	a.packets, a.hellos, a.resumed = 0, 0, 0
 }
 
 func (a *admission) burst() float64 { return max(a.rate*burstTime.Seconds(), leastBurst) }
@@ -141,6 +157,9 @@ func (a *admission) fill(now mono.Time) {
 		a.level = 1
 	}
 }
+
+// exempts reports whether a hello passes the limit.
+func (a *admission) exempts(hello []byte) bool { return a.brief && hello[0] == kindResume }
 
 // room returns the share of the bucket that is full, as far as a hello is concerned.
 func (e *Endpoint) room(now mono.Time, hello []byte) float64 {

@@ -174,3 +174,23 @@ func TestAPauseOfTheServerIsNoStrain(t *testing.T) {
 		t.Error("it is strained")
 	}
 }
+
+func TestTicketsPassTheLimitOnlyWhileSessionsEndWithTheirWelcome(t *testing.T) {
+	for further, passes := range map[int]bool{0: true, 10: false} {
+		l := resumable(t, linktest.Unsigned{})
+		for range 20 {
+			l.wake(t, 1)
+			for range further {
+				l.ends[server].Receive(l.now, addrs[phone], append([]byte{kindToServer}, make([]byte, 40)...))
+			}
+		}
+		a := &l.ends[server].admission
+		a.rate, a.level, a.cutAt = 1e-3, 0, l.now.Add(time.Hour)
+		l.ends[phone].HangUp(l.now)
+		answered := false
+		l.ends[phone].Call(l.now, &Call{To: Server{l.ends[server].self.key, addrs[server]}, Early: 1, Done: func(mono.Time, []byte) { answered = true }})
+		if l.run(200*time.Millisecond, nil); answered != passes {
+			t.Errorf("with %d further packets a session, answered: %v", further, answered)
+		}
+	}
+}

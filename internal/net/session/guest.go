@@ -139,6 +139,7 @@ func (e *Endpoint) overloaded(now mono.Time) bool {
 // receiveHello takes the claim of a knock, or nil.
 func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte, c *Claim) {
 	mark := fingerprintOf(packet)
+	e.admission.hellos++
 	switch g, pending := e.guests[mark.session], e.greetings[mark.session]; {
 	case g != nil:
 		if g.hello == mark && g.addr == from && g.unproved {
@@ -149,7 +150,7 @@ func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byt
 		if pending.fingerprint == mark {
 			pending.copies = 1
 		}
-	case e.admission.admits(now, e.room(now, packet), c):
+	case e.admission.exempts(packet) || e.admission.admits(now, e.room(now, packet), c):
 		e.takeHello(now, from, mark, packet)
 	default:
 		if e.load.TurnedAway++; c != nil {
@@ -166,6 +167,7 @@ func (e *Endpoint) takeHello(now mono.Time, from netip.AddrPort, mark fingerprin
 	hello := &greeting{fingerprint: mark, cameAt: now}
 	if hello.resume(now, e.Tickets, e.config.Entropy, packet) {
 		e.load.Resumed++
+		e.admission.resumed++
 		e.admit(now, from, hello)
 		return
 	}

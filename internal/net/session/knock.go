@@ -63,7 +63,7 @@ func (e *Endpoint) receiveKnock(now mono.Time, from netip.AddrPort, packet []byt
 	if hello[0] = fields[0]; hello[0] != kindHello && hello[0] != kindResume {
 		return
 	}
-	if e.room(now, hello) == 1 || !hmac.Equal(tag, tagOf(e.self.key, kindKnock, hello, fields)) {
+	if e.admission.exempts(hello) || e.room(now, hello) == 1 || !hmac.Equal(tag, tagOf(e.self.key, kindKnock, hello, fields)) {
 		e.receiveHello(now, from, hello, nil)
 		return
 	}
