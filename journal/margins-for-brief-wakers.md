@@ -78,3 +78,11 @@ We drew 590 seeds of all modes from 97000000, on the build that first forgot lap
 
 Seed 3200008 of `--previews --mirrors --keepers` failed at ccd6ab3d, and passes by timing since. A phone previewed a message while its skip was waiting for the keeper's answer, and never fetched it.
 A skip takes its list of previewed IDs when it asks, so that list lacked the message. But so did the list of a second skip, which asked after the preview. We did not find out why.
+
+We drew 1042 more from 98001000 and 98002000, with every change above. Three failed:
+
+| Seed | What happened |
+| --- | --- |
+| 98002102 of `--brief --tunnels` | A report crossed a claim by 140 ms, after a search of the whole 30 s |
+| 98002230 of `--brief --tunnels` | A phone in a tunnel, at 31% loss and a round trip of 364 ms, was still catching up when the run ended. It lacked 10 messages. |
+| 98001309 of `--keepers --previews --mirrors` | A phone reported four messages as given up, and then got them with no mark. This is not traced. |
