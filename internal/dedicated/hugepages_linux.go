@@ -21,6 +21,8 @@ const (
 	hugePage = 2 << 20
 	// collapseEvery is how often new memory is looked for.
 	collapseEvery = time.Second
+	// Whoever uses a block waits while the kernel copies it. So each copy is followed by a rest of restFactor times as long.
+	restFactor = 20
 )
 
 func keepHugePages(ctx context.Context) {
@@ -62,16 +64,13 @@ func collapseHeap() {
 // collapseDense makes a huge page of each aligned block in [start, end) that is at least seven eighths resident. The kernel refuses
 // before Linux 6.1, when it has no huge page free, and under GODEBUG=disablethp=1. The block then stays as it is.
 func collapseDense(start, end uintptr) {
-	first := (start + hugePage - 1) &^ (hugePage - 1)
 	resident := make([]byte, hugePage/os.Getpagesize())
-	for block := first; block <= end; block += hugePage {
-		if block+hugePage <= end && isDense(block, resident) {
-			continue
+	for block := (start + hugePage - 1) &^ (hugePage - 1); block+hugePage <= end; block += hugePage {
+		if isDense(block, resident) {
+			began := time.Now()
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, block, hugePage, unix.MADV_COLLAPSE)
+			time.Sleep(restFactor * time.Since(began))
 		}
-		if first < block { // one call for each run of blocks, since a call interrupts every core
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, first, block-first, unix.MADV_COLLAPSE)
-		}
-		first = block + hugePage
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"kestrel.example/skein/internal/net/link"
 )
 
-// Answering a hello takes a signature, its check and a key exchange, which cost as much as twenty packets. When a crowd wakes, that
-// is an eighth of a keeper's work under its lock. So a server has it done as a job.
+// Answering a hello takes a signature, its check and a key exchange, which take about 100 µs. When a crowd joins, that
+// would be 7% of a keeper's work under its lock. So a server has it done as a job.
 
 // maxProving bounds those jobs. It is about a tenth of a second of one core.
 const maxProving = 512
