@@ -3,7 +3,19 @@
 **The problem.** One engine under one lock does all of a keeper's work but looks, sessions and stored bytes. A keeper kept 11,000 to 13,000 messages a second on any number of cores,
 and [the target](keeper-messages.md) is 21,000 on four. The same engine serves joins, reads and links when a crowd wakes.
 
-**The choice.** It stays one engine, and work was taken off it. That gave about 1.5 times the messages. **The target is still missed,** and the lock is still what binds.
+**The choice.** It stays one engine, and work was taken off it. That gave 14,000 messages a second, against at best 9,800 to 11,000 for the build before it in the same runs. **The target is still missed,** and the lock is still what binds.
+
+Real, by `skein-bench keeper` on a quiet 32-core EPYC. Three keepers have four cores each and share one disk. The builds took turns on the same folders, with loads of 3 s.
+Earlier figures gave the two siblings more cores than the measured keeper, and those two can keep a message without it.
+
+| Offered a second | Before | Now | p99 before, s | Now |
+| --- | --- | --- | --- | --- |
+| 13,000 | 8,761; 10,983; 10,715 | 12,817; 11,866; 9,684 | 2.3; 1.1; 1.1 | 0.5; 0.7; 1.5 |
+| 17,000 | 9,774; 7,911; 7,293 | 15,229; 14,024; 13,999 | 2.3; 2.5; 2.8 | 0.7; 1.3; 1.2 |
+| 21,000 | | 13,319; 13,272; 14,097 | | 2.6; 2.8; 2.3 |
+
+The load of 13,000 came first after each restart. In two runs with loads of 7 s, in memory, the new build kept only 8,700 to 12,400, and on a disk 13,300 to 14,000.
+[docs/performance.md](../docs/performance.md#a-keeper) compares it with the last release and with JetStream.
 
 ## Where the time goes
 
@@ -39,7 +51,7 @@ and one message visited them nine times.
 ## The limit
 
 A batched signature and a message's packets take about 42 µs, so four cores could keep 95,000 a second. With all of today's work, about 175 µs at capacity, they could keep 23,000.
-The lock is held for about 55 µs, at most 85% of the time, which allows 15,500. So a perfect split of the engine would gain 1.5 times on four cores. One core keeps 4,900 to 6,400, which gives the same bound.
+By the profiles the lock is now held for about 55 µs, at most 85% of the time, which allows 15,500. So a perfect split of the engine would gain 1.5 times on four cores. One core keeps 4,900 to 6,400, which gives the same bound.
 
 ## The options
 
@@ -74,8 +86,20 @@ Real. Only the whole was timed three times on quiet cores. The rest are shares o
 ## The start
 
 For each channel that it opened, the journal went through every file that it might have to make. That was 1.3 s of a start's 5 s of CPU. A status also added up all channels' sizes, for 7 ms under the lock.
-Without those, and with three jobs in place of two, a keeper with one message in each channel is ready after 1.7 to 1.95 s. What is left is 0.3 s before it opens anything, 0.7 s of building
-channels under the lock, and its siblings' polls. The target of 1 s needs a stored list of heads, or channels that are cheaper to build.
+Without those, and with three jobs in place of two, a keeper whose channels are all new is ready after 1.4 to 1.6 s in place of 2.6 to 2.9 (in memory, on shared cores).
+
+The first cost arises only while the journal holds thousands of new files. In the runs above it held none, and **there was no gain:** 1.7, 2.2 and 2.9 s against 1.8, 2.1 and 2.6, though each start of the new build
+followed a heavier load. It also served its first wake later, after 0.6 to 0.7 s against 0.5.
+
+What is left is 0.3 s before it opens anything, 0.7 s of building channels under the lock, and its siblings' polls. The target of 1 s needs a stored list of heads, or channels that are cheaper to build.
+
+## Memory and wakes
+
+The collector now runs at 125% in place of 200%. After 120,000 wakes in 2 s a keeper has 1.2 to 1.3 GB against 1.5 to 1.6, and served 44,000 to 58,000 a second against 50,000 to 57,000 (six runs and four, on a host that was short of CPU).
+
+My first version asked for huge pages as fast as it could. The p99 of 5,000 full handshakes a second was then 20 and 152 ms, and in earlier runs up to 794. With a rest after each copy it is 8 to 28 ms. The table of messages above is of the first version.
+
+**Wakes beside backlogs have got worse, and I have not found why.** At 25,000 wakes a second their p99 was 24 to 331 ms, and is now 0.09 to 3.9 s, with a median of 2 to 4 ms. The limit on new sessions came at the same time as the engine's longer turns, and either may be the cause.
 
 ## What I guessed wrongly, and what is left
 

@@ -2,7 +2,7 @@
 
 **The problem.** With [fronts and spaced commits](keeper-commits.md), a fleet kept up to 20% fewer messages than aa13b6f9 near its capacity, and ever fewer past it. The target is 21,000 a second on four cores.
 
-**The result.** The loss is gone, and a fleet now holds its rate past its capacity. **The target is missed:** the engine's one lock binds at about 12,000. An engine for each core is not built.
+**The result.** The loss is gone, and a fleet now holds its rate past its capacity. **The target is missed:** the engine's one lock binds at about 12,000. An engine for each core is not built. [A later entry](keeper-engine.md) says why, and has newer figures.
 
 Real, by `skein-bench keeper` on a 32-core EPYC. Three keepers with 6,000 channels share one disk, and the measured one has four cores. The builds took turns on fresh folders, and each load lasted 3 s, in this order.
 The host was short of CPU in the first run of aa13b6f9. The new build also opened its channels on demand.
