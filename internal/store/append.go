@@ -143,7 +143,7 @@ func (s *Store) writable() (*segment, error) {
 	if err := s.clock.Look((*datedLog)(s)); err != nil {
 		return nil, err
 	}
-	if g := s.active(); g.Size >= s.segmentBytes || g.Full() {
+	if g := s.active(); g.Size >= s.segmentBytes || g.Full() || s.closesEarly(g) {
 		if err := s.rotate(); err != nil {
 			return nil, err
 		}
@@ -153,6 +153,13 @@ func (s *Store) writable() (*segment, error) {
 		return g, nil
 	}
 	return g, s.createTail(&g.log, s.name(g.Number, logfile.LogSuffix), logfile.LogMarkValues)
+}
+
+// closesEarly reports whether a segment of packed bundles has reached this store's own share of its limits, which is from three quarters
+// up. Sealing holds up a commit for about 0.1 s, and all keepers and members of a busy channel would otherwise do that at the same bundle.
+func (s *Store) closesEarly(g *segment) bool {
+	const steps = 256
+	return g.Messages > 0 && g.NearlyFull(1-float64(framed.Mix(s.options.Salt, 2)%steps)/(4*steps))
 }
 
 // createTail makes the file, with a mark of that many zeros.

@@ -42,6 +42,12 @@ func (g *Summary) Full() bool {
 	return g.Records >= SegmentRecords || g.End.Last.Index-before >= max(SegmentRecords, before)
 }
 
+// NearlyFull reports whether g has that share of the bytes or entries that it may.
+func (g *Summary) NearlyFull(share float64) bool {
+	before := g.Start.Last.Index
+	return float64(g.Size) >= share*SegmentBytes || float64(g.End.Last.Index-before) >= share*float64(max(SegmentRecords, before))
+}
+
 // Origin is where a log starts.
 type Origin struct {
 	Number uint64
