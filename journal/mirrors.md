@@ -63,7 +63,7 @@ These ran in a model of `peak-fed.toml` with a tenth of its phones and uplink, f
 More parity was not kept. The last row was, with 40 ms, for as long as the fleet has room. The likely cause of its gain: a follower keeps a session only with the seat that it watches, so a send often had to shake hands with the packer first.
 
 A message goes from its author to the packer, to a mirror and to the follower, with a sync at three of those.
-The rival design, stripes from keepers, was not built.
+[A later entry](a-followers-wait.md) has those steps, and why the rival design, stripes from keepers, was not built.
 
 ## Should a nearly full mirror refuse a backlog?
 
