@@ -29,8 +29,8 @@ const (
 	// and no parity, repeats more slowly, and has its callers do the same.
 	strainAfter, strainLife = 500 * time.Millisecond, 2 * time.Second
 	// A wake with a ticket that ends with its welcome costs only as much as two refusals. So tickets pass the limit while the
-	// server reads under briefSession further packets for each. The socket then drops the surplus, for nothing.
-	briefSession = 3
+	// sessions that are under youngSession old have sent less than one further packet for each. The socket then drops any surplus.
+	youngSession = 2 * time.Second
 	// ratesMemory is over about how long sessions and packets are counted.
 	ratesMemory = 500 * time.Millisecond
 	// A new caller must leave fullEnough of the bucket, and one that has waited for halfwayAge half as much.
@@ -82,8 +82,8 @@ type admission struct {
 	sampled               bool
 	// lastDelay is that of the period before.
 	lastDelay time.Duration
-	// In the present period it has read so many packets, of which so many were hellos, and has resumed so many sessions.
-	hellos, resumed          int
+	// In the present period it has read so many packets, of which so many were further ones of young sessions, and has resumed so many sessions.
+	further, resumed         int
 	furtherRate, resumedRate flow.Meter
 	// brief is true while tickets pass the limit.
 	brief                 bool
@@ -120,9 +120,9 @@ func (a *admission) review(now mono.Time) {
 	// Fewer sessions would not shorten a stall, such as the garbage collector's. In one the server reads far fewer packets than usual.
 	stalls := float64(a.packets)/length.Seconds() < a.packetRate.Rate(now, ratesMemory)/2
 	a.packetRate.Add(now, ratesMemory, float64(a.packets))
-	a.furtherRate.Add(now, ratesMemory, float64(a.packets-a.hellos))
+	a.furtherRate.Add(now, ratesMemory, float64(a.further))
 	a.resumedRate.Add(now, ratesMemory, float64(a.resumed))
-	a.brief = a.furtherRate.Count(now, ratesMemory) < briefSession*a.resumedRate.Count(now, ratesMemory)
+	a.brief = a.furtherRate.Count(now, ratesMemory) < a.resumedRate.Count(now, ratesMemory)
 	behind := a.leastDelay > standingDelay
 	if !behind || length > strainAfter { // one long pause is no strain
 		a.calmAt = now
@@ -146,7 +146,7 @@ func (a *admission) review(now mono.Time) {
 		}
 	}
 	a.periodAt, a.lastDelay, a.leastDelay, a.mostDelay, a.sampled = now, a.leastDelay, 0, 0, false
-	a.packets, a.hellos, a.resumed = 0, 0, 0
+	a.packets, a.further, a.resumed = 0, 0, 0
 }
 
 func (a *admission) burst() float64 { return max(a.rate*burstTime.Seconds(), leastBurst) }
@@ -155,6 +155,13 @@ func (a *admission) fill(now mono.Time) {
 	a.level, a.levelAt = min(a.level+a.rate*now.Sub(a.levelAt).Seconds()/a.burst(), 1), now
 	if a.rate == 0 {
 		a.level = 1
+	}
+}
+
+// heard counts a packet of a guest's session.
+func (a *admission) heard(now mono.Time, g *guest) {
+	if now.Sub(g.beganAt) < youngSession {
+		a.further++
 	}
 }
 

@@ -176,21 +176,21 @@ func TestAPauseOfTheServerIsNoStrain(t *testing.T) {
 }
 
 func TestTicketsPassTheLimitOnlyWhileSessionsEndWithTheirWelcome(t *testing.T) {
-	for further, passes := range map[int]bool{0: true, 10: false} {
+	for further, passes := range map[int]bool{0: true, 1: false} {
 		l := resumable(t, linktest.Unsigned{})
 		for range 20 {
-			l.wake(t, 1)
+			l.call(t, 33, 33)
 			for range further {
-				l.ends[server].Receive(l.now, addrs[phone], append([]byte{kindToServer}, make([]byte, 40)...))
+				l.call(t, 0, 10)
 			}
+			l.ends[phone].HangUp(l.now)
 		}
 		a := &l.ends[server].admission
 		a.rate, a.level, a.cutAt = 1e-3, 0, l.now.Add(time.Hour)
-		l.ends[phone].HangUp(l.now)
 		answered := false
 		l.ends[phone].Call(l.now, &Call{To: Server{l.ends[server].self.key, addrs[server]}, Early: 1, Done: func(mono.Time, []byte) { answered = true }})
 		if l.run(200*time.Millisecond, nil); answered != passes {
-			t.Errorf("with %d further packets a session, answered: %v", further, answered)
+			t.Errorf("with %d further calls a session, answered: %v", further, answered)
 		}
 	}
 }

@@ -34,6 +34,8 @@ type guest struct {
 	*stream
 	hello fingerprint
 	key   wire.Key
+	// beganAt is when its hello was answered.
+	beganAt mono.Time
 	// streams is nil until the session's first read.
 	streams *transfer.Sender
 	// counted is its part of the endpoint's held bytes, and countedUnsent its part of the unsent ones.
@@ -139,7 +141,6 @@ func (e *Endpoint) overloaded(now mono.Time) bool {
 // receiveHello takes the claim of a knock, or nil.
 func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byte, c *Claim) {
 	mark := fingerprintOf(packet)
-	e.admission.hellos++
 	switch g, pending := e.guests[mark.session], e.greetings[mark.session]; {
 	case g != nil:
 		if g.hello == mark && g.addr == from && g.unproved {
@@ -213,7 +214,7 @@ func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
 		oldest.end()
 	}
 	e.load.Handshakes++
-	g := &guest{hello: hello.fingerprint, key: hello.from}
+	g := &guest{hello: hello.fingerprint, key: hello.from, beganAt: now}
 	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.keys.toCaller, hello.keys.toServer, serverWindow)
 	g.unproved, g.hellos = true, 1+hello.copies
 	g.timer, e.guests[hello.session] = e.newTimer(g.step), g
