@@ -1,6 +1,97 @@
 # How does a keeper serve a crowd that wakes at once?
 
-In [a real run of 57,000 phones](real-machines-with-the-feed.md), the waking of all sleepers took 150 s. Each keeper took in up to 200,000 packets a second, and used a sixth of its uplink.
+A keeper that falls behind now [has phones wait in line](../docs/fronts.md#waiting-in-line), and has the sessions that stand back off.
+In [real runs of 57,000 phones](real-machines-with-the-feed.md), the waking of all sleepers had taken 150 s, and then took 36 s, of which the wakes themselves are spread over 30.
+That later run also had a front for each core, a fourth keeper and fewer links, so the gain is not this change's alone.
 
-A keeper now [has phones wait in line](../docs/fronts.md#waiting-in-line). On real processes, 2,400 phones woke within 10 s against keepers that were slowed 24 times.
-Before, 455 of 3,401 wakes had not ended after 40 s. With the line, all had ended after 20 s. Each is one run.
+## The rig
+
+The simulator had missed this collapse, so these figures are from real processes. Each is from **one run** on a shared machine.
+
+2,400 phones in 38 kept channels ran on five cores, at 10 to 20% loss. Nine in ten slept, and then woke for good. A private build had each of the three keepers sleep for a multiple
+of what its work costs: 5 µs for a packet in, 8 µs for one out, 125 µs for a full handshake on another core, and 15 µs of the engine's for a call. A multiple of 24 loads it as 57,000 phones
+load one front. Its socket and uplink were cut to match. A *wake* below is one channel's, and ends with its look.
+
+## What a wake costs
+
+The least is three hellos and three welcomes, one read with its cells and a few reports, and one watch. That is about 15 packets in, and 10 out beside the 14 cells of the mean backlog.
+
+| Packets for each wake, at all three keepers, with the multiple 24 and all waking within 10 s | Before | With the line | With all of this file |
+| --- | --- | --- | --- |
+| Calls, repeats and acknowledgements | 149 | 16 | 10 |
+| Hellos and knocks | 30 | 10 | 6 |
+| Reports on streams | 30 | 11 | 10 |
+| Probes for a tunnel, and inquiries for a list | 34 | 1.4 | 0.2 |
+| Links | about 35 | 10 | 4 |
+| **All that were sent to keepers** | **278** | **49** | **30** |
+| Of those, dropped by the socket | 197 | 2 | 1.7 |
+| Packets out | 119 | 42 | 29 |
+| Wakes left after 20 s | 783 | 0 | 0 |
+| A wake's p50 / p99, s | 455 were unfinished after 40 s | 5.0 / 11.3 | 1.9 / 5.7 |
+
+The last column's build also had other people's changes to links and to the engine, and its run ended sooner, which leaves out some idle traffic.
+
+So the work itself was small, and nine packets in ten came from lateness. A late answer was repeated ten times in a second, and then its session was replaced. The phone took the keeper for dead,
+so it linked, probed for a tunnel and asked for a later list. It also asked the one keeper that had answered eight times more.
+
+## The line
+
+| Option | Why not, or why |
+| --- | --- |
+| Drop most hellos while behind, as before | A phone cannot tell that from a dead keeper, and sends more. |
+| Number the callers, or book each a time | Not built. A booking rests on the rate at that moment, which is least known just when a storm begins. |
+| **A token bucket, which a caller may empty further the longer it has waited** | The keeper stores nothing, never idles while somebody knocks, and one rule ranks sends, `Sync` and age. |
+
+The order is only roughly first come, first served, since a caller comes back up to 10 s after its turn. In the model of `crowd_test.go`, at five times the capacity, sends and `Sync` took about 0.3 s and other wakes 5 to 20.
+
+That model has 1,000 phones and handshakes that need 22 s. Looks that had ended after about 30 s:
+
+| Design | Looks |
+| --- | --- |
+| Hellos are dropped | 866 |
+| The handshakes' delay cuts the bucket's rate, and the first pause is 2 s | About 550 |
+| Their line is a second bucket, measured by the age of its head, and the first pause is 4 s | About 950. But that age lags, so the line swung between empty and 1.5 s, and sends took 1.6 s. |
+| **The same, measured by its length** | Not counted at 30 s. Sends took 0.3 s. |
+
+## Further causes
+
+Each was found by counting packets and calls by kind.
+
+| Cause | Cure | Gain |
+| --- | --- | --- |
+| At eight times the capacity most knocks are dropped, so phones never heard "busy". | One keeper's "busy" explains the others' silence. | With the multiple 60, links for want of keepers fell from 2,095 to 459, and probes from 29 a wake to 6. Together with the next row but one. |
+| "This keeper lags" is part of a channel's summons. Each time it came or went, all watchers of quiet channels were answered, which made it lag. | A silent channel never says so. | With the multiple 60, such answers fell from 21,676 to 406. All wakes ended by 60 s, where 839 were left after 70. |
+| The engine took two items of backlogs in a step, and each read needed three: its request, its call for more, and its end. In a real run those waited for 0.5 to 4 s once links made the steps longer. | The two cheap ones have their own class, and backlogs get what other calls leave. | Not measured singly. The rig does not charge for steps. |
+| A refused reader asked three keepers every 0.3 to 1.5 s for ever, and `Sync` had lost its priority. | Long reads are ranked like sessions, and pauses grow. | A phone that has waited a minute sends 49 packets in 10 s (a unit test). |
+| With sends going on, the sessions that stood overloaded the keeper alone. It then lost its siblings' packets, and ended all watches. | A strained keeper says so, and both ends drop spares and parity. | See below. |
+
+These runs had the multiple 30, sends throughout, and all keepers deaf for 4 s after the crowd had woken:
+
+| | The line alone | Both ends back off | Phones also do not link, and look less often |
+| --- | --- | --- | --- |
+| A wake's p90, s | 46 | 15 | 15 |
+| Links for want of keepers | 1,206 | 1,070 | 266 |
+| Wait p99 in the four kinds of channel, s | 18 to 32 | 8 to 12 | 4 to 9 |
+| Confirmation p99, s | 3 to 10 | 2 to 12 | 2 to 9 |
+
+## The limit cost a keeper its best rate
+
+A keeper on one core served 23,000 wakes a second with tickets, of 24,000 offered. With the first limit it served 9,000.
+
+- Stalls of the garbage collector cut the rate again and again, and it grew back by only 3% a period. Now a stall cuts nothing, and an idle front raises the rate faster. That gave 11,000.
+- Such a wake ends with its welcome. By the keeper's CPU use it costs about 42 µs, and a refusal about 23. So refusing half of them saves little, and they come back. Tickets now pass while most sessions are that brief.
+  Of 32,000 offered, that gave 20,000 against 25,000 with no limit.
+
+## Limits
+
+- With all phones waking within 1 s, at the multiple 24, 96% of the wakes had ended after 10 s. With the multiple 60 and 5 s, the first 15 s were lost: hellos alone filled the socket. It then drained by 60 s, where the packets need about 38.
+- When all three keepers restarted under standing sessions, the wait's p99 was 12 to 18 s. A follower finds out at its next ping, and a keeper with 15,000 sessions asks for one only every 15 s.
+  A keeper cannot say that it has forgotten a session, since it answers no stranger.
+- A full socket drops the siblings' packets like any others. A keeper that then hears no sibling ends all watches at once. A socket of their own would prevent that.
+- The simulator's keepers limit no sessions, so drawn seeds cover knocks but not the line.
+- Phones of earlier releases do not wait in line. A new phone's second hello is lost on an earlier keeper, so its wake there takes a second try more often.
+
+## Pushes
+
+A real run had a p99 of 1.9 s for pushes, and we suspected the takeover from a dead keeper. It is not that. Simulated, with the same death and lost disk, 1,177 pushes had a p99 of 645 ms, and none near either fault was slow.
+The figure counts from when the send was due, so it holds the confirmation, whose p99 was 1.3 s in that run. By the code, a sleeper whose watch still stands adds 0.5 s. A message that follows another within about 0.1 s waits 2 s for the next push, though the first is already waking the phone.
