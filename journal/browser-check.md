@@ -42,7 +42,7 @@ Some other arguments of the wrong type, such as a number for an idempotency key,
 
 - **A send waits while the reserve is lent.** The store asks the reserve before it writes the outbox's record, so the repeated send cannot be a second message. A failure after the write is marked uncertain, and is not repeated.
   The wait ends with its context, or after 10 s. Of 37 cases in `cases` that fill or mount a disk, 33 passed, among them all that are named for a full disk.
-  Three heavy ones did not finish on two cores. `confirmed_before_the_log` misses its own setting on a loaded machine, and does so without this change too.
+  One heavy one ran out of time on two cores, and two were stopped for want of time. `confirmed_before_the_log` misses its own setting on a loaded machine, and does so without this change too.
 - **`checkAll`.** Its added wait is for the native member's own last message. The exact counts and the order are checked after that as before, so it is as strict.
 
 The sizes, the load times, other browsers and a power loss were not checked.
