@@ -94,6 +94,26 @@ func TestJoinWaitsForADiskThatIsSlow(t *testing.T) {
 	}
 }
 
+func TestJoinFailsIfASlowDiskThenBreaks(t *testing.T) {
+	t.Parallel()
+	inv, broken := Must(openOn(t, memdisk.New()).Create("slow")).Invite(), errors.New("the disk is gone")
+	d := &stalling{Disk: memdisk.New(), part: inv.Channel().String()}
+	d.SetHook(func(op memdisk.Op, _ string) error {
+		if op == memdisk.OpTruncate { // which would undo the late append
+			return broken
+		}
+		return nil
+	})
+	node := Must(skein.Open("", rig.With(skein.Options{Listen: "127.0.0.1:0"}, rig.Hooks{FS: d})))
+	defer node.Close()
+	d.stall.Lock()
+	time.AfterFunc(12*time.Second, d.stall.Unlock) // longer than the node's patience
+	defer time.AfterFunc(time.Minute, func() { _ = node.Close() }).Stop()
+	if _, err := node.Join(inv); !errors.Is(err, broken) {
+		t.Fatalf("the join ended with %v, and not with the disk's error", err)
+	}
+}
+
 // hanging is a disk on which reads of a log wait while hang is locked.
 type hanging struct {
 	*memdisk.Disk

@@ -5,6 +5,9 @@
 package patient
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +22,9 @@ const (
 	// longAppend is the size from which an append is waited for, since a slow disk may need any time for it.
 	longAppend = 128 << 10
 )
+
+// ErrNotUndone comes with disk.ErrHung while a late append cannot be cut off. That disk is broken, and not just slow.
+var ErrNotUndone = errors.New("a late write cannot be undone")
 
 // FS is a file system with that rule. An append that is given up is disk.ErrHung, and so are all writes until it is undone.
 type FS struct {
@@ -60,19 +66,29 @@ func (p *FS) locked(do func()) {
 
 // write runs a call that changes a file, unless an append is late.
 func (p *FS) write(call func() error) error {
-	var hung bool
-	if p.locked(func() { hung = len(p.appends) > 0 }); hung {
-		return disk.ErrHung
+	err := p.refusal(func(*file) bool { return true })
+	if err != nil {
+		return err
 	}
 	return call()
 }
 
+// refusal returns the error for the first of the late appends that concerns a call, if there is one.
+func (p *FS) refusal(concerns func(*file) bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := slices.IndexFunc(p.appends, concerns)
+	if at < 0 {
+		return nil
+	}
+	return cmp.Or(p.appends[at].undoErr, disk.ErrHung)
+}
+
 // Open implements disk.FS. It refuses a file with a late append, whose size may yet change.
 func (p *FS) Open(name string) (disk.File, error) {
-	var hung bool
-	p.locked(func() { hung = slices.ContainsFunc(p.appends, func(f *file) bool { return f.name == name }) })
-	if hung {
-		return nil, disk.ErrHung
+	err := p.refusal(func(f *file) bool { return f.name == name })
+	if err != nil {
+		return nil, err
 	}
 	opened, err := p.FS.Open(name)
 	if err != nil {
@@ -106,6 +122,7 @@ type file struct {
 	// The file system's mutex guards the rest. While an append is late, size is that from before it, and Close only sets closed.
 	late, closed bool
 	size         int64
+	undoErr      error
 }
 
 func (f *file) Append(head, shared []byte) error {
@@ -130,7 +147,12 @@ func (f *file) Append(head, shared []byte) error {
 
 // undoAppend cuts off what a late append has written. All writes are refused until that has worked.
 func (f *file) undoAppend() {
-	for trying := true; trying && f.File.Size() > f.size && f.File.Truncate(f.size) != nil; {
+	for trying := true; trying && f.File.Size() > f.size; {
+		err := f.File.Truncate(f.size)
+		if err == nil {
+			break
+		}
+		f.fs.locked(func() { f.undoErr = fmt.Errorf("%w, and %w: %w", disk.ErrHung, ErrNotUndone, err) })
 		select {
 		case <-f.fs.closing: // the next start finds an unsynced frame, as after a crash
 			trying = false
@@ -139,7 +161,7 @@ func (f *file) undoAppend() {
 	}
 	var closed bool
 	f.fs.locked(func() {
-		f.late, closed = false, f.closed
+		f.late, f.undoErr, closed = false, nil, f.closed
 		f.fs.appends = slices.DeleteFunc(f.fs.appends, func(other *file) bool { return other == f })
 	})
 	if closed {
