@@ -100,6 +100,7 @@ func (c *Channel) showPage(page *preview.Reply, done func(*preview.Reply, error)
 	page.Entries = slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return c.Judge(policy.HeaderOf(e.Message)).Unknown })
 	preview.SortCausally(page.Entries)
 	noted, wait := c.seen.Note(page)
+	spared := c.spareFromSkip(page)
 	stored := func(err error) {
 		if c.left {
 			err = ErrLeft
@@ -110,7 +111,7 @@ func (c *Channel) showPage(page *preview.Reply, done func(*preview.Reply, error)
 		}
 		done(page, nil)
 	}
-	if !wait {
+	if !wait && !spared {
 		stored(nil)
 		return
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -69,17 +70,53 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 	lacks := func(id wire.ID) bool {
 		return c.held.Lacks(id) && c.Unconfirmed(id) == nil
 	}
-	waivers := boundary.Waivers(c.store.FetchFrom(), lacks, c.seen.Wanted)
+	waivers := boundary.Waivers(c.store.FetchFrom(), lacks, c.wantedPreviews())
 	if err := c.store.ReadFault(); err != nil || len(waivers) == 0 { // what seems to be lacking may be here
 		done(err)
 		return
 	}
-	c.logOwnUnder(waivers[len(waivers)-1].Floor) // those that can enter the log now get no mark
+	floor := waivers[len(waivers)-1].Floor
+	c.logOwnUnder(floor) // those that can enter the log now get no mark
 	for _, w := range waivers {
 		c.store.Waive(w)
 	}
+	c.seen.Spare()
 	c.visitor.SkippedAhead(c.now())
-	c.writer.After(done)
+	c.writer.After(func(err error) {
+		if err == nil && !slices.ContainsFunc(c.store.Unapplied(), func(w store.Waiver) bool { return w.Floor == floor }) {
+			err = errSkipDropped
+		}
+		done(err)
+	})
+}
+
+var errSkipDropped = errors.New("a write to the disk has failed, so nothing was skipped")
+
+// wantedPreviews leaves out the member's own messages, which come from its outbox.
+func (c *Channel) wantedPreviews() []wire.ID {
+	return slices.DeleteFunc(c.seen.Wanted(), func(id wire.ID) bool { return c.Unconfirmed(id) != nil })
+}
+
+// spareFromSkip has the messages of a page fetched that a skip would leave out, if that has yet to take effect.
+// It reports whether there is such a skip, and so whether the page must wait for a commit.
+func (c *Channel) spareFromSkip(page *preview.Reply) bool {
+	var floor uint64
+	for _, w := range c.store.Unapplied() {
+		if w.Reason == store.SkippedAhead {
+			floor = max(floor, w.Floor)
+		}
+	}
+	if floor == 0 {
+		return false
+	}
+	c.seen.Spare()
+	gaps := slices.DeleteFunc(c.wantedPreviews(), func(id wire.ID) bool {
+		return id.Height >= floor || !slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return e.Message.ID == id })
+	})
+	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) > 0 {
+		c.store.Waive(store.Waiver{Reason: store.Previewed, Gaps: gaps})
+	}
+	return true
 }
 
 // logOwnUnder delivers or parks the member's saved messages under a height. The bundles that would have brought them back may be
@@ -104,7 +141,7 @@ func (c *Channel) resumeSkip() {
 
 // skippedAhead follows each waiver that takes effect.
 func (c *Channel) skippedAhead(w store.Waiver) {
-	if w.Reason != store.SkippedAhead {
+	if !w.Reason.OfSkip() {
 		return
 	}
 	if c.logOwnUnder(w.Floor); c.visitor != nil {

@@ -58,6 +58,8 @@ type node struct {
 	configure func(*engine.Config)
 	// sheds, unless nil, chooses the calls that a keeper postpones.
 	sheds func(request []byte) bool
+	// ownCommits is true while the test runs the node's commits.
+	ownCommits bool
 }
 
 func must[T any](value T, err error) T {
@@ -172,6 +174,9 @@ func (w *world) run(d time.Duration) {
 			}
 			if n.Deadline() <= w.now {
 				n.Tick(w.now)
+			}
+			if n.ownCommits {
+				continue
 			}
 			if commit := n.BeginCommit(w.now); commit != nil {
 				_ = commit.Run()

@@ -30,8 +30,8 @@ type Boundary struct {
 	LateUnder uint64
 	// Edge holds, in ascending order, its heads and whatever else the newer part cites of it.
 	Edge []wire.ID
-	// Previewed holds those of the IDs in the request that are in it.
-	Previewed []wire.ID
+	// Previewed holds those of the IDs in the request that are in it, and Newer the others.
+	Previewed, Newer []wire.ID
 }
 
 // Split returns the encoded Boundary for a member that has previewed some IDs.
@@ -108,27 +108,27 @@ func (l *Log) tailStart(previewed []wire.ID) (store.Position, store.Cursor, erro
 
 // ReadBoundary reads the answer to a request with those IDs.
 func ReadBoundary(r *wire.Reader, previewed []wire.ID) Boundary {
-	return Boundary{Cut: cut.Read(r), LateUnder: r.Height(), Edge: r.IDs(nil, r.Len()), Previewed: readSubset(r, previewed)}
+	b := Boundary{Cut: cut.Read(r), LateUnder: r.Height(), Edge: r.IDs(nil, r.Len()), Previewed: readSubset(r, previewed)}
+	b.Newer = slices.DeleteFunc(slices.Clone(previewed), func(id wire.ID) bool { return slices.Contains(b.Previewed, id) })
+	return b
 }
 
 // Waivers returns what a member must store in order to skip the older part, or nil if it lacks nothing of that.
-// The messages that its app was shown become gaps of their own, which it fetches with the news.
+// Shown holds the messages that its app has previewed and its log lacks. They become gaps of their own, which it fetches with the news,
+// unless they are known to lie in the newer part. The request lacks those that were previewed since, so the keeper has said nothing of them.
 //
 // Under the height floor the member has trimmed or skipped the history already. It cannot tell there which IDs it has had, so those are no reason to skip.
-func (b *Boundary) Waivers(floor uint64, lacks, shown func(wire.ID) bool) []store.Waiver {
+func (b *Boundary) Waivers(floor uint64, lacks func(wire.ID) bool, shown []wire.ID) []store.Waiver {
 	gaps := slices.DeleteFunc(ascending(slices.Concat(b.Edge, b.Previewed)), func(id wire.ID) bool { return !lacks(id) })
 	if len(gaps) == 0 || gaps[len(gaps)-1].Height < floor {
 		return nil
 	}
 	top := gaps[len(gaps)-1].Height
 	skipped := store.Waiver{Reason: store.SkippedAhead, Cut: b.Cut.Capped(top), Floor: top + 1, SkipUnder: top + 1, LateUnder: min(top+1, b.LateUnder)}
-	wanted := store.Waiver{Reason: store.Previewed}
-	for _, id := range gaps {
-		if shown(id) {
-			wanted.Gaps = append(wanted.Gaps, id)
-		} else {
-			skipped.Gaps = append(skipped.Gaps, id)
-		}
+	newer := func(id wire.ID) bool {
+		return id.Height > top || slices.Contains(b.Newer, id) && !slices.Contains(gaps, id)
 	}
+	wanted := store.Waiver{Reason: store.Previewed, Gaps: ascending(slices.DeleteFunc(slices.Clone(shown), newer))}
+	skipped.Gaps = slices.DeleteFunc(gaps, func(id wire.ID) bool { return slices.Contains(wanted.Gaps, id) })
 	return []store.Waiver{wanted, skipped} // a status lists the latest gaps
 }

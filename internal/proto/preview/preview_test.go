@@ -55,7 +55,7 @@ func TestTheGapsOfASkipStandForEveryBranchOfTheOlderPart(t *testing.T) {
 		if want := []wire.ID{uncited[1], citedLater[2], lastSkipped}; r.Err() != nil || !slices.Equal(b.Edge, want) || len(b.Previewed) > 0 {
 			t.Fatalf("got %+v, want the edge %v", b, want)
 		}
-		waivers := b.Waivers(0, func(id wire.ID) bool { return id != uncited[1] }, func(wire.ID) bool { return false })
+		waivers := b.Waivers(0, func(id wire.ID) bool { return id != uncited[1] }, nil)
 		if w := waivers[1]; !slices.Equal(w.Gaps, b.Edge[1:]) || w.Reason != store.SkippedAhead || len(w.Before) > 0 || w.Floor != lastSkipped.Height+1 {
 			t.Errorf("it waives %+v", w)
 		}

@@ -15,7 +15,7 @@ import (
 // The heads are on disk before the app gets the page, and stay there while an unlogged message cites them. A start could
 // otherwise not tell such a message from one whose ancestors were lost to damage.
 
-// MaxShown is how many of the last previewed messages a member remembers by their IDs. It forgets them at a restart.
+// MaxShown is how many of the last previewed messages a member remembers by their IDs. A restart leaves only those that a skip has spared.
 const MaxShown = 1000
 
 // Seen is what one member has previewed.
@@ -26,16 +26,23 @@ type Seen struct {
 
 	// heads are stored, and cover all the previews that no saved message follows. Cited holds those that saved messages cite.
 	heads, cited []wire.ID
-	// storing holds the heads of each page that waits for a commit.
-	storing []*[]wire.ID
+	// storing holds the pages that wait for a commit.
+	storing []*notedPage
 	// order holds the keys of shown, oldest first.
 	shown map[wire.ID]bool
 	order []wire.ID
+	// spared is the Spared of the settings, less some that the log has since.
+	spared []wire.ID
+}
+
+type notedPage struct {
+	heads   []wire.ID
+	entries []store.Entry
 }
 
 // NewSeen takes up what the settings hold.
 func NewSeen(log *store.Store, settings *folder.Settings, amend func(func(*folder.Settings))) *Seen {
-	s := &Seen{log: log, settings: settings, amend: amend, heads: slices.Clone(settings.Previewed)}
+	s := &Seen{log: log, settings: settings, amend: amend, heads: slices.Clone(settings.Previewed), spared: settings.Spared}
 	for _, b := range log.Outbox() {
 		s.Saved(b)
 	}
@@ -50,11 +57,12 @@ func (s *Seen) Note(page *Reply) (done func(error), wait bool) {
 		heads = slices.DeleteFunc(slices.Clone(page.Heads), s.log.Had)
 	}
 	wait = slices.ContainsFunc(heads, func(id wire.ID) bool { return !slices.Contains(s.heads, id) && !slices.Contains(s.cited, id) })
-	if s.storing = append(s.storing, &heads); wait {
+	noted := &notedPage{heads, page.Entries}
+	if s.storing = append(s.storing, noted); wait {
 		s.store()
 	}
 	return func(err error) {
-		s.storing = slices.DeleteFunc(s.storing, func(other *[]wire.ID) bool { return other == &heads })
+		s.storing = slices.DeleteFunc(s.storing, func(other *notedPage) bool { return other == noted })
 		if err != nil {
 			return
 		}
@@ -68,8 +76,8 @@ func (s *Seen) Note(page *Reply) (done func(error), wait bool) {
 // store keeps the heads that a message in the outbox cites, even if that is not saved yet.
 func (s *Seen) store() {
 	all := slices.Concat(s.Heads(), s.cited)
-	for _, heads := range s.storing {
-		all = append(all, *heads...)
+	for _, page := range s.storing {
+		all = append(all, page.heads...)
 	}
 	for _, b := range s.log.Outbox() {
 		for _, id := range b.Cites {
@@ -117,6 +125,11 @@ func (s *Seen) Saved(b *wire.Bundle) {
 
 // Committed drops the heads that have served their purpose. Once retention had made the log forget one, it would seem to be lacking again.
 func (s *Seen) Committed() {
+	for len(s.spared) > 0 && (s.log.Had(s.spared[0]) || s.spared[0].Height < s.floor()) {
+		if s.spared = s.spared[1:]; len(s.spared) == 0 {
+			s.amend(func(settings *folder.Settings) { settings.Spared = nil })
+		}
+	}
 	sent := len(s.cited) > 0 && len(s.log.Outbox()) == 0
 	if sent {
 		s.cited = nil
@@ -141,17 +154,35 @@ func (s *Seen) Stored(id wire.ID) bool {
 // Shown reports whether id is among the last MaxShown messages that were previewed.
 func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] }
 
-// Wanted reports whether id is one of those that a skip must not leave out. That goes for all above what the member has trimmed, and
-// above its start. An earlier skip's height is no bound: it may lie above a side branch that was not skipped.
-func (s *Seen) Wanted(id wire.ID) bool {
-	return s.shown[id] && id.Height >= max(s.log.Horizon(), s.log.Waived().Start)
+// Wanted returns, latest first, the previewed messages that the log lacks and a skip must not leave out. That goes for all above what the
+// member has trimmed, and above its start. An earlier skip's height is no bound: it may lie above a side branch that was not skipped.
+func (s *Seen) Wanted() []wire.ID {
+	ids := slices.Clone(s.order)
+	for _, page := range s.storing { // the app gets these before a skip that begins now has ended
+		for _, e := range page.entries {
+			ids = append(ids, e.Message.ID)
+		}
+	}
+	slices.Reverse(ids)
+	ids = append(ids, slices.DeleteFunc(slices.Clone(s.spared), s.Shown)...)
+	floor := s.floor()
+	return slices.DeleteFunc(ids, func(id wire.ID) bool { return id.Height < floor || s.log.Has(id) })
+}
+
+func (s *Seen) floor() uint64 { return max(s.log.Horizon(), s.log.Waived().Start) }
+
+// Spare has the Wanted messages stored with a skip. That may leave some to the newer part, and the member may restart and skip again before it has read so far.
+func (s *Seen) Spare() {
+	wanted := s.Wanted()
+	if wanted = wanted[:min(len(wanted), MaxIDs)]; !slices.Equal(wanted, s.settings.Spared) {
+		s.spared = wanted
+		s.amend(func(settings *folder.Settings) { settings.Spared = wanted })
+	}
 }
 
 // Lacking returns up to MaxIDs IDs that the log lacks: the heads that the member's messages cite or will cite, and then the
-// messages of which Wanted is true, latest first.
+// Wanted messages.
 func (s *Seen) Lacking() []wire.ID {
-	shown := slices.DeleteFunc(slices.Clone(s.order), func(id wire.ID) bool { return !s.Wanted(id) })
-	slices.Reverse(shown)
-	ids := slices.DeleteFunc(slices.Concat(s.cited, s.heads, shown), s.log.Has)
+	ids := slices.DeleteFunc(slices.Concat(s.cited, s.heads, s.Wanted()), s.log.Has)
 	return ids[:min(len(ids), MaxIDs)]
 }

@@ -22,6 +22,9 @@ const (
 	Previewed
 )
 
+// OfSkip reports whether r is one of the two reasons that a skip gives.
+func (r Reason) OfSkip() bool { return r == SkippedAhead || r == Previewed }
+
 // Reason returns why id was given up. It is meaningful only if GivenUp is true.
 func (v *waived) Reason(id wire.ID) Reason { return v.reasons[id] }
 

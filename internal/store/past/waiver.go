@@ -162,6 +162,8 @@ func (v *waived) Add(w Waiver) (gaps []wire.ID) {
 		if v.IDs[id] == 0 {
 			v.IDs[id], v.Above, gaps = givenUp, max(v.Above, id.Height+1), append(gaps, id)
 			v.setReason(id, w.Reason)
+		} else if w.Reason == Previewed && v.Reason(id) == SkippedAhead {
+			v.setReason(id, Previewed)
 		}
 	}
 	v.Gaps, v.Skipped = append(v.Gaps, gaps...), v.Skipped+uint64(len(gaps))
@@ -373,6 +375,11 @@ func (v *Waivers) Finish(j *WaiverJob, err error) {
 		v.Durable, v.Rewrite = append(v.Durable, v.Queued[:j.count]...), false
 	}
 	v.Queued = slices.Delete(v.Queued, 0, j.count)
+}
+
+// DropSkips forgets the skips that wait for a commit. Their gaps leave out what the log had, so they are void once it loses any of that.
+func (v *Waivers) DropSkips() {
+	v.Queued = slices.DeleteFunc(v.Queued, func(w Waiver) bool { return w.Reason.OfSkip() })
 }
 
 // Load reads the files. If damage has taken one for good, any message under the log's top may be late.
