@@ -23,6 +23,8 @@ const (
 	manyWatches, watchMemory = 100, 2 * time.Second
 	// A guide's addresses are replaced every membersLife. Each change costs every follower a packet.
 	membersLife = time.Minute
+	// namedNewcomers of the addresses in a newcomer's guide are those of the newcomers before it.
+	namedNewcomers = visit.MaxGuideMembers / 2
 	// askersLife is for how long a seat counts the members that ask for room. Each asks at least every five minutes.
 	askersLife = 10 * time.Minute
 )
@@ -49,6 +51,8 @@ type attendance struct {
 	// latest holds the addresses of the last watchers, and named those that guides have held since namedAt.
 	latest, named []netip.AddrPort
 	namedAt       mono.Time
+	// newcomers holds the addresses of the last that have asked whether they need links.
+	newcomers []netip.AddrPort
 	// One awake member in 2^halvings is to stay in the mesh.
 	halvings uint8
 	// Guides name census, which is of epoch.
@@ -72,10 +76,15 @@ func (s shelf) Present(visitor fleet.Keeper) {
 
 // Joins implements [visit.Audience]. While a crowd joins, links would bring the news of its size seconds later.
 // The members of a small channel count themselves.
-func (s shelf) Joins(member wire.Key) {
-	if s.EndsJoins() {
-		s.Count(member)
+func (s shelf) Joins(newcomer fleet.Keeper) (earlier []netip.AddrPort) {
+	if !s.EndsJoins() {
+		return nil
 	}
+	s.Count(newcomer.Key)
+	a := &s.attendance
+	earlier = slices.DeleteFunc(a.newcomers, func(addr netip.AddrPort) bool { return addr == newcomer.Addr })
+	a.newcomers = append(slices.Clone(earlier[max(0, len(earlier)+1-namedNewcomers):]), newcomer.Addr)
+	return earlier
 }
 
 // AsksForRoom implements [visit.Audience].

@@ -97,3 +97,21 @@ func TestANewcomerToASmallChannelMeetsItsMembersAtOnce(t *testing.T) {
 		return slices.ContainsFunc(bob.Status().Neighbours, func(n engine.Neighbour) bool { return n.Key == wire.KeyOf(ann.phone.key) })
 	})
 }
+
+func TestNewcomersWithNoIntroducerFindEachOtherWhenTheFleetDies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	members, _ := w.keptCrowd()
+	var newcomers []member
+	for range 6 {
+		m := w.newcomer(members[0])
+		w.within(time.Second, "the join", m.joined)
+		newcomers = append(newcomers, m)
+	}
+	w.sleep(members...)
+	w.cutOffKeepers(true)
+	newcomers[3] = newcomers[3].restart()
+	for _, m := range newcomers {
+		w.reaches(30*time.Second, m.send("anyone?"), newcomers...)
+	}
+}

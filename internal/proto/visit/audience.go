@@ -1,6 +1,8 @@
 package visit
 
 import (
+	"net/netip"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -19,8 +21,8 @@ const asNewcomer = 1
 type Audience interface {
 	// Present takes a caller that is staying awake, so that the channel's size includes those with no links.
 	Present(visitor fleet.Keeper)
-	// Joins takes a newcomer that asks whether it needs links.
-	Joins(member wire.Key)
+	// Joins takes a newcomer that asks whether it needs links, and returns the addresses of a few that have asked just before.
+	Joins(newcomer fleet.Keeper) (earlier []netip.AddrPort)
 	// AsksForRoom takes a member of the mesh that would follow.
 	AsksForRoom(member wire.Key)
 	// Overhear takes the frame of an ephemeral message.
@@ -57,10 +59,7 @@ func (d *Desk) guide() []byte {
 func (d *Desk) answerForRoom(now mono.Time, request session.Request, r *wire.Reader) fleet.Refusal {
 	const lateMemory = 3 * time.Second
 	if r.Len() > 0 && r.Byte() == asNewcomer {
-		if d.audience != nil {
-			d.audience.Joins(request.From())
-		}
-		d.answer(request, d.guide())
+		d.answer(request, d.welcome(request))
 		return 0
 	}
 	if lateAt := d.keeper.Allowance().lateAt; lateAt != 0 && now.Sub(lateAt) < lateMemory {
@@ -71,6 +70,20 @@ func (d *Desk) answerForRoom(now mono.Time, request session.Request, r *wire.Rea
 	}
 	d.answer(request, d.guide())
 	return 0
+}
+
+// welcome returns the guide for a newcomer, which also names the newcomers before it. None of them has had a link, so with no
+// introducer they could not find each other if the fleet died while the guide's other members slept.
+func (d *Desk) welcome(request session.Request) []byte {
+	if d.audience == nil {
+		return d.guide()
+	}
+	earlier, guide := d.audience.Joins(partyOf(request)), ParseGuide(d.guide())
+	if len(earlier) == 0 || guide == nil {
+		return d.guide()
+	}
+	guide.Members = slices.Concat(earlier, guide.Members[:min(len(guide.Members), MaxGuideMembers-len(earlier))])
+	return guide.Append(nil)
 }
 
 func (d *Desk) notePresent(request session.Request) {
