@@ -16,4 +16,5 @@ For the first cause we could have asked the keeper again, but an app that pages 
 
 For the second, the manual promised only previews "since the node started", so the judge asked for more than that. We kept the judge, and changed the node.
 
-- **Cost.** A message that is previewed during a skip may be marked late although it lies in the newer part. The settings hold up to 1,024 more IDs for a while.
+- **Wrong guess.** The first fix only made those gaps. One of them lay in the newer part, so the cut did not cover its ancestor, which came out of order with no mark. The pinned seed 3015 caught that before it landed. All that is lower than such a gap is now marked late.
+- **Cost.** After a preview that overlaps a skip, some messages of the newer part may be marked late needlessly. The settings hold up to 1,024 more IDs for a while.

@@ -114,7 +114,8 @@ func (c *Channel) spareFromSkip(page *preview.Reply) bool {
 		return id.Height >= floor || !slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return e.Message.ID == id })
 	})
 	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) > 0 {
-		c.store.Waive(store.Waiver{Reason: store.Previewed, Gaps: gaps})
+		// The skip's cut need not cover what they follow.
+		c.store.Waive(store.Waiver{Reason: store.Previewed, Gaps: gaps, LateUnder: gaps[len(gaps)-1].Height})
 	}
 	return true
 }

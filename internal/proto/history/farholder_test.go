@@ -88,8 +88,8 @@ var breaks = map[string]func(*play, time.Duration) time.Duration{
 }
 
 // wakeTogether plays a chain of members at 20% loss, for up to 60 stays. The searcher is at one end, and its neighbour has given the ID up.
-// It reports whether the searcher has given the ID up too, or reported it with no word of the holder. No dial succeeds in a play,
-// so a searcher that has dialled the holder for a minute rightly reports the ID as out of reach.
+// It reports whether the searcher has given the ID up too, or reported it before it has dialled the holder for a minute. No dial succeeds in a play,
+// so after that it rightly reports the ID as out of reach.
 func wakeTogether(t *testing.T, seed uint64, links int, held bool, stay time.Duration, pause func(*play, time.Duration) time.Duration) bool {
 	p, a := newPlay(t, at(5), frame.Passed)
 	p.loss, p.rng, a.consents = 0.2, rand.New(rand.NewPCG(seed, 7)), true
@@ -102,11 +102,17 @@ func wakeTogether(t *testing.T, seed uint64, links int, held bool, stay time.Dur
 	}
 	a.Seek(p.now, at(5))
 	var passed time.Duration
+	undialledAt := p.now
 	for stays := 0; stays < 60 && len(a.Waivers) == 0; stays++ {
-		p.run(stay-passed, nil)
+		if len(a.Dials) == 0 {
+			undialledAt = p.now
+		}
+		if p.run(stay-passed, nil); len(a.Missing) > 0 && p.now.Sub(undialledAt) < time.Minute {
+			return true
+		}
 		passed = pause(p, 20*time.Second)
 	}
-	return len(a.Waivers) > 0 || len(a.Missing) > 0 && len(a.Dials) == 0
+	return len(a.Waivers) > 0
 }
 
 // The holder is seven links away, and is there in every stay.

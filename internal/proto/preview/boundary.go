@@ -129,6 +129,11 @@ func (b *Boundary) Waivers(floor uint64, lacks func(wire.ID) bool, shown []wire.
 		return id.Height > top || slices.Contains(b.Newer, id) && !slices.Contains(gaps, id)
 	}
 	wanted := store.Waiver{Reason: store.Previewed, Gaps: ascending(slices.DeleteFunc(slices.Clone(shown), newer))}
+	for _, id := range wanted.Gaps {
+		if lacks(id) && !slices.Contains(gaps, id) { // if it lies in the newer part after all, the cut does not cover what it follows
+			wanted.LateUnder = id.Height
+		}
+	}
 	skipped.Gaps = slices.DeleteFunc(gaps, func(id wire.ID) bool { return slices.Contains(wanted.Gaps, id) })
 	return []store.Waiver{wanted, skipped} // a status lists the latest gaps
 }
