@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein/internal/format/cut"
@@ -142,4 +143,24 @@ func TestCutOfAnOlderFolderIsBorrowedIfItHasNeverTrimmed(t *testing.T) {
 	}
 	must(t, errors.Join(s.Append(old), s.Flush()))
 	same(t, "marks", marks(t, s), []bool{true})
+}
+
+func TestARestartDoesNotReviveAWaiverWhoseCommitFailed(t *testing.T) {
+	d, arrived := memdisk.New(), written(2, 0, 1)
+	s := open(t, d, 1)
+	s.Waive(Waiver{Gaps: []wire.ID{arrived.ID}, Reason: SkippedAhead})
+	d.SetHook(func(_ memdisk.Op, name string) error {
+		if strings.Contains(name, past.WaivedName+smallfile.TwinSuffix) {
+			return errors.New("the second copy cannot be written")
+		}
+		return nil
+	})
+	if s.Flush() == nil {
+		t.Fatal("the commit has not failed")
+	}
+	d.SetHook(nil)
+	must(t, errors.Join(s.Append(arrived), s.Flush()))
+	if gaps := open(t, d, 2).Gaps(); len(gaps) > 0 {
+		t.Errorf("it reports the gaps %v, and has logged that message with no mark", gaps)
+	}
 }

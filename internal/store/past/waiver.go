@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/smallfile"
@@ -312,6 +313,8 @@ type WaiverJob struct {
 	count                            int
 	waived, borrowed, skipped, start []byte
 	removesSkipped                   bool
+	// listed is the Listed that the job has cleared. Begun is true once it may have changed the file of the IDs.
+	listed, begun bool
 }
 
 // CutData returns the data of a cut's file, or nil if there is no cut.
@@ -328,10 +331,11 @@ func (v *Waivers) Plan() *WaiverJob {
 	if len(v.Queued) == 0 && !v.Rewrite && !v.Listed {
 		return nil
 	}
+	listed := v.Listed
 	v.Listed = false
 	pending := slices.Concat(v.Durable, v.Queued)
 	next, borrows := v.with(pending), v.Rewrite || slices.ContainsFunc(pending, Waiver.borrows)
-	job := &WaiverJob{count: len(v.Queued), waived: next.Append(nil)}
+	job := &WaiverJob{count: len(v.Queued), waived: next.Append(nil), listed: listed}
 	if borrows {
 		job.borrowed, job.skipped, job.start = next.Borrowed.Append(nil), CutData(next.SkippedCut), CutData(next.StartCut)
 	}
@@ -363,15 +367,18 @@ func (j *WaiverJob) Run(d framed.Dir) error {
 			return err
 		}
 	}
+	j.begun = true
 	return waivedFiles.Write(d, j.waived)
 }
 
-// Finish takes what became of the commit that had the job.
+// Finish takes what became of the commit that had the job. One that failed may have stored its waivers all the same. The next must undo
+// that, or a restart would make gaps of what the log has taken since. A disk that had no room is spared that write, since it must go on committing.
 func (v *Waivers) Finish(j *WaiverJob, err error) {
 	if j == nil {
 		return
 	}
-	if v.Listed = v.Listed || err != nil && len(v.Unverified) > 0; err == nil {
+	undo := !errors.Is(err, disk.ErrFull) && (j.begun || j.listed)
+	if v.Listed = v.Listed || err != nil && (undo || len(v.Unverified) > 0); err == nil {
 		v.Durable, v.Rewrite = append(v.Durable, v.Queued[:j.count]...), false
 	}
 	v.Queued = slices.Delete(v.Queued, 0, j.count)
