@@ -6,4 +6,4 @@
 - **Fix.** `Store.Waive`, which every way of giving up calls, leaves out the IDs that the log holds intact. From that call until the waiver takes effect, [the log takes none of the others](given-up-and-delivered-unmarked.md). So a message is either in order and no gap, or a gap and marked late.
 - **Wrong guess.** The first fix assumed that the messages had arrived during the commit, and took them out when the skip took effect. That covered only skips, and a crash before the next commit still left the false gaps on disk. A print in `Waive` showed that the log had all three before the commit began.
 - **Tests.** `TestNoWaiverMakesAGapOfWhatTheLogHolds` tries each reason, also with a restart after the commit. It failed for all five with the first fix. `TestASkippersOwnMessageEntersItsLogBeforeItsAnswers` is the seed.
-- **Left,** by reading. A skip takes messages that are logged but not yet synced for held. If the commit that is running then fails, the log drops them, and the skip is stored by the next one. Its cut covers them, and perhaps none of its gaps stands for them.
+- **A related bug,** of a skip beside a failed commit, has [its own entry](skip-loses-messages.md).
