@@ -241,7 +241,7 @@ func (c *Channel) markOne(m *Message) {
 	v := c.verdict(m)
 	m.Repeat = m.Repeat || v.Repeat
 	if m.Void, m.Erased = m.Void || v.Void, m.Erased || v.Erased; m.Void || m.Erased || v.Unknown {
-		m.Payload = nil
+		m.Payload, m.Mentioned = nil, false
 	}
 }
 

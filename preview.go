@@ -189,6 +189,11 @@ type Summary struct {
 	// New counts the messages of other authors that a keeper has and this node's log lacks, without repeats and void or erased ones.
 	// Over 100 it may be an estimate. Add the messages in the log that the user has not read.
 	New int
+	// Mentions holds the newest of those messages that mention this node's key, oldest first. [Preview.Message] fetches one.
+	Mentions []ID
+	// MoreMentions is true if there may be others: there are over [MaxSummaryMentions], or the keeper has not read the whole
+	// backlog yet. It goes on reading, so ask again in a moment.
+	MoreMentions bool
 	// Newest is the last message to show, as a [Preview] gives it, or nil. It is never void or erased.
 	Newest *Message
 	// Err says why the channel has no summary, as a preview would. The other fields are then zero, but for Channel.
@@ -217,7 +222,10 @@ func (c *Channel) Summary(ctx context.Context) (Summary, error) {
 	if newest = slices.DeleteFunc(newest, hidden); len(newest) > 0 {
 		s.Newest = &newest[len(newest)-1]
 	}
-	s.New = reply.New
+	s.New, s.MoreMentions = reply.New, !reply.Mentions.Complete
+	for _, id := range reply.Mentions.IDs {
+		s.Mentions = append(s.Mentions, ID(id))
+	}
 	return s, nil
 }
 

@@ -29,7 +29,16 @@ func (c *Channel) Kept(id string, waitMillis int32) (*Text, error) {
 // Subscribe has the keepers push the channel's new messages to an endpoint, or with an empty one stops that. The keys
 // are in URL-safe base64, from the device's push library or from a PushKey. It lasts for 90 days, so repeat it at each start.
 func (c *Channel) Subscribe(endpoint, publicKey, auth string, waitMillis int32) error {
-	return within(waitMillis, func(ctx context.Context) error { return view.Subscribe(ctx, c.channel, endpoint, publicKey, auth) })
+	return within(waitMillis, func(ctx context.Context) error {
+		return view.Subscribe(ctx, c.channel.Subscribe, endpoint, publicKey, auth)
+	})
+}
+
+// SubscribeToMentions is Subscribe for only the messages that mention this node's key. Each of those gets a push of its own.
+func (c *Channel) SubscribeToMentions(endpoint, publicKey, auth string, waitMillis int32) error {
+	return within(waitMillis, func(ctx context.Context) error {
+		return view.Subscribe(ctx, c.channel.SubscribeToMentions, endpoint, publicKey, auth)
+	})
 }
 
 // UnsubscribeAll stops the pushes of all devices with this node's key, as after a reinstall or for a lost phone.
@@ -61,6 +70,8 @@ type Push struct {
 	Whole        bool
 	Author, Post string
 	Payload      []byte
+	// Mentioned is true if the message mentions the node's key. Only Node.OpenPush can tell.
+	Mentioned bool
 }
 
 // OpenPush opens the text of a push, with no node. Call it with an empty invite to learn the channel, and then with that channel's.
@@ -86,7 +97,7 @@ func pushOf(m skein.Message, whole bool, err error) (*Push, error) {
 	}
 	p := &Push{Channel: m.Channel.String(), ID: m.ID.String()}
 	if whole && !m.Void && !m.Unsupported && !m.Erased {
-		p.Whole, p.Author, p.Post, p.Payload = true, m.Author.String(), m.Post.String(), m.Payload
+		p.Whole, p.Author, p.Post, p.Payload, p.Mentioned = true, m.Author.String(), m.Post.String(), m.Payload, m.Mentioned
 	}
 	return p, nil
 }

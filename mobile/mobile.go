@@ -305,13 +305,22 @@ type Sent struct {
 
 // Submit is Post with a fuller result.
 func (c *Channel) Submit(key string, payload []byte, answers string) (*Sent, error) {
+	return c.SendDraft(key, payload, answers, "")
+}
+
+// SendDraft is Submit with the keys of up to 32 members to notify, separated by commas or spaces.
+func (c *Channel) SendDraft(key string, payload []byte, answers, mentions string) (*Sent, error) {
+	members, err := view.ParseKeys(mentions)
+	if err != nil {
+		return nil, coded(err)
+	}
 	ids, err := view.ParseIDs(answers)
 	if err != nil {
 		return nil, coded(err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), sendTimeout)
 	defer cancel()
-	sent, err := c.channel.Submit(ctx, key, payload, ids...)
+	sent, err := c.channel.SendDraft(ctx, skein.Draft{Key: key, Payload: payload, Answers: ids, Mentions: members})
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"context"
+	"strings"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
@@ -91,6 +92,11 @@ type Summary struct {
 	Channel string
 	// NewMessages counts the messages of other authors that the keepers have and the log lacks. Over 100 it may be an estimate.
 	NewMessages int
+	// Mentions holds the IDs of the newest of those that mention this node's key, oldest first, separated by commas. MentionCount
+	// counts them. MoreMentions is true if there may be others: there are over 32, or the keeper is still reading the backlog.
+	Mentions     string
+	MentionCount int
+	MoreMentions bool
 	// Newest is the last message to show, as a Preview gives it, or nil.
 	Newest *Message
 	// Code and Error, unless empty, say why the channel has no summary.
@@ -110,6 +116,7 @@ func (s *Summaries) Get(index int) *Summary {
 	}
 	one := s.summaries[index]
 	out := &Summary{Channel: one.Channel.String(), NewMessages: one.New}
+	out.Mentions, out.MentionCount, out.MoreMentions = strings.Join(view.IDTexts(one.Mentions), ","), len(one.Mentions), one.MoreMentions
 	if one.Newest != nil {
 		out.Newest = messageOf(*one.Newest)
 	}

@@ -1,4 +1,5 @@
-// Package webpush posts a keeper's pushes by Web Push (RFC 8030), encrypted for their device (RFC 8291).
+// Package webpush posts a keeper's pushes by Web Push (RFC 8030), encrypted for their device (RFC 8291). It posts to
+// the operator's own gateway, and to the browsers' and phones' services that the operator lists, which take VAPID (RFC 8292).
 package webpush
 
 import (
@@ -38,9 +39,11 @@ const (
 
 // Gateway posts to one push service and to nothing else, so that no member can aim a keeper at another host or path.
 type Gateway struct {
-	base   *url.URL
-	token  string
-	client *http.Client
+	// The host of base may begin with "*.", which stands for any subdomain.
+	base *url.URL
+	// authorize returns the Authorization header for an origin, or "".
+	authorize func(origin string) (string, error)
+	client    *http.Client
 	// proxy is the one that HTTPS_PROXY names, or nil. Each post that gets no answer changes whether it is used.
 	proxy   *url.URL
 	proxied atomic.Bool
@@ -53,11 +56,24 @@ type Gateway struct {
 // A post carries only the query parameters "up", "unifiedpush", "auth" and "token" of its endpoint, and those that params names.
 // Members choose their endpoints, so name only parameters by which the gateway identifies a device.
 func NewGateway(address, token string, params ...string) (*Gateway, error) {
-	base, err := url.Parse(strings.TrimSuffix(address, "/") + "/")
-	if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Host == "" || base.User != nil || base.RawQuery+base.Fragment != "" {
+	base, ok := parseBase(address)
+	if !ok || strings.Contains(base.Host, "*") {
 		return nil, errors.New("the push gateway is no URL like https://push.example.org/, with no password or query") // it may hold a secret
 	}
-	g := &Gateway{base: base, token: strings.TrimSpace(token), params: slices.Concat(defaultParams, params)}
+	header := ""
+	if token = strings.TrimSpace(token); token != "" {
+		header = "Bearer " + token
+	}
+	return newGateway(base, func(string) (string, error) { return header, nil }, params), nil
+}
+
+func parseBase(address string) (base *url.URL, ok bool) {
+	base, err := url.Parse(strings.TrimSuffix(address, "/") + "/")
+	return base, err == nil && (base.Scheme == "http" || base.Scheme == "https") && base.Host != "" && base.User == nil && base.RawQuery+base.Fragment == ""
+}
+
+func newGateway(base *url.URL, authorize func(origin string) (string, error), params []string) *Gateway {
+	g := &Gateway{base: base, authorize: authorize, params: slices.Concat(defaultParams, params)}
 	if base.Scheme == "https" { // a proxy could read the token otherwise
 		g.proxy, _ = http.ProxyFromEnvironment(&http.Request{URL: base}) // without one it posts directly
 	}
@@ -66,12 +82,12 @@ func NewGateway(address, token string, params ...string) (*Gateway, error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
 			Proxy: g.currentProxy, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout,
-			ForceAttemptHTTP2: true, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute,
+			ForceAttemptHTTP2: true, MaxIdleConns: idleConnections, MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: time.Minute,
 			// A request that times out leaves an HTTP/2 connection in use, so only a ping finds a dead one.
 			HTTP2: &http.HTTP2Config{SendPingTimeout: postTimeout, PingTimeout: postTimeout},
 		},
 	}
-	return g, nil
+	return g
 }
 
 func (g *Gateway) currentProxy(*http.Request) (proxy *url.URL, _ error) {
@@ -85,14 +101,20 @@ func (g *Gateway) currentProxy(*http.Request) (proxy *url.URL, _ error) {
 func (g *Gateway) Accepts(target push.Target) bool {
 	u, err := url.Parse(target.Endpoint)
 	_, keyErr := ecdh.P256().NewPublicKey(target.PublicKey)
-	return err == nil && keyErr == nil && len(target.Auth) == pushbody.AuthSize && u.Scheme == g.base.Scheme && u.Host == g.base.Host && u.User == nil &&
-		u.Path == path.Clean(u.Path) && strings.HasPrefix(u.Path, g.base.Path) && u.Path != g.base.Path && !strings.Contains(u.Path, `\`)
+	if err != nil || keyErr != nil || len(target.Auth) != pushbody.AuthSize {
+		return false
+	}
+	name := strings.TrimSuffix(u.Path, "/") // Windows' endpoints end with one, before their query
+	return u.Scheme == g.base.Scheme && hostMatches(g.base.Host, u.Host) && u.User == nil &&
+		name == path.Clean(name) && strings.HasPrefix(name, g.base.Path) && name != g.base.Path && !strings.Contains(name, `\`)
 }
+
+var unlisted = push.Result{Outcome: push.Refused, Cause: "an endpoint is not at this keeper's gateway, or at a service that it lists"}
 
 // Post implements push.Gateway. A sibling with another gateway may have accepted the target, so it is checked again.
 func (g *Gateway) Post(p push.Push) push.Result {
 	if !g.Accepts(p.Target) {
-		return push.Result{Outcome: push.Refused, Cause: "an endpoint is not at this keeper's gateway"}
+		return unlisted
 	}
 	endpoint, shortened := withOnlyParams(p.Endpoint, g.params)
 	p.Endpoint = endpoint
@@ -156,7 +178,9 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 	}
 	// The topic lets a channel's later push replace one that still waits, and links no two devices.
 	topic := hmac.New(sha256.New, p.Auth)
-	topic.Write(p.Channel[:])
+	if topic.Write(p.Channel[:]); p.Mention { // only its own reminder may replace it
+		topic.Write(p.ID.Hash[:])
+	}
 	request.Header = http.Header{
 		"Content-Encoding": {"aes128gcm"}, "Content-Type": {"application/octet-stream"},
 		"Ttl": {timeToLive}, "Urgency": {"high"}, "Topic": {base64.RawURLEncoding.EncodeToString(topic.Sum(nil)[:12])},
@@ -170,8 +194,12 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 }
 
 func (g *Gateway) do(request *http.Request) (answer, error) {
-	if g.token != "" {
-		request.Header.Set("Authorization", "Bearer "+g.token)
+	header, err := g.authorize(request.URL.Scheme + "://" + request.URL.Host)
+	if err != nil {
+		return answer{}, err
+	}
+	if header != "" {
+		request.Header.Set("Authorization", header)
 	}
 	response, err := g.client.Do(request)
 	if err != nil {

@@ -38,6 +38,7 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	helpers := flags.Bool("helpers", false, "add keepers with too little uplink for what sleepers miss, so that phones serve each other")
 	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
 	previews := flags.Bool("previews", false, "draw --keepers, and apps that preview and skip ahead (default: in every other seed that gets keepers by default)")
+	mentions := flags.Bool("mentions", false, "draw --keepers, and apps that mention each other and subscribe to their mentions (default: in every third seed that gets keepers by default)")
 	mirrors := flags.Bool("mirrors", false, "add a larger fleet with thin uplinks, whose mirrors die and lie (default: to every eighth seed of a range)")
 	tunnels := flags.Bool("tunnels", false, "block UDP at some phones, whose packets then go through a modelled tunnel")
 	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
@@ -47,7 +48,7 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	if *attached {
 		draw.Owned, draw.Keepers, draw.Attached = true, true, true
 	}
-	if draw.Previews = *previews; *previews && !*brief {
+	if draw.Previews, draw.Mentions = *previews, *mentions; (*previews || *mentions) && !*brief {
 		draw.Keepers = true
 	}
 	if *trace && *count == 1 {
@@ -109,6 +110,9 @@ func replayFlags(draw sim.Drawing) string {
 	if draw.Previews {
 		flags += " --previews"
 	}
+	if draw.Mentions {
+		flags += " --mentions"
+	}
 	if draw.Tunnels {
 		flags += " --tunnels"
 	}
@@ -131,6 +135,7 @@ func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
 				seed, draw := first+n-1, draw
 				if !draw.Keepers && seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun && !draw.Brief {
 					draw.Keepers, draw.Previews = true, seed%(2*keepersEvery) == 0
+					draw.Mentions = seed%(3*keepersEvery) == 0
 				}
 				draw.Mirrors = draw.Mirrors || seed%mirrorsEvery == 1 && !draw.Owned && !draw.Overrun && !draw.Brief
 				rep, err := draw.Try(ctx, seed)

@@ -22,6 +22,7 @@ type fleetCommand struct {
 	Local      fleetLocalCommand   `cmd:"" help:"Run a fleet and an introducer in one process, for development."`
 	New        fleetNewCommand     `cmd:"" help:"Make a fleet's key and its first list."`
 	Pass       fleetPassCommand    `cmd:"" help:"Print a pass, with which an app has its channels kept."`
+	Vapid      fleetVapidCommand   `cmd:"" help:"Print the public key with which devices subscribe at their own push services. The first call makes the key."`
 	Status     fleetStatusCommand  `cmd:"" help:"Show how each keeper is doing."`
 	Add        fleetAddCommand     `cmd:"" help:"Give a keeper that is running its share of the channels."`
 	Drain      fleetDrainCommand   `cmd:"" help:"Move a keeper's channels to the others."`

@@ -20,7 +20,7 @@ type fleetLocalCommand struct {
 	Keepers int            `default:"3" placeholder:"N" help:"How many keepers a new fleet has (default: ${default})."`
 	Listen  netip.AddrPort `default:"127.0.0.1:7400" placeholder:"IP:PORT" help:"The introducer's address (default: ${default}). A new fleet's keepers take the ports after it."`
 
-	PushGateway string `placeholder:"URL" help:"Push new messages to the endpoints under this URL."`
+	pushFlags
 }
 
 func (*fleetLocalCommand) Help() string {
@@ -44,7 +44,7 @@ func (c *fleetLocalCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	gateway, err := pushGateway(c.PushGateway, "", nil)
+	gateway, err := c.gateway()
 	if err != nil {
 		return err
 	}

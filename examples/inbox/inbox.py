@@ -4,7 +4,7 @@
     inbox.py NODE_FOLDER DATABASE follow                keep the inbox up to date, and send the drafts
     inbox.py NODE_FOLDER DATABASE unread                print each channel's unread count
     inbox.py NODE_FOLDER DATABASE read CHANNEL          print a channel's unread messages, and mark them read
-    inbox.py NODE_FOLDER DATABASE say CHANNEL TEXT [ID] save a draft, which may answer a message
+    inbox.py NODE_FOLDER DATABASE say CHANNEL TEXT [ID] save a draft, which may answer a message. "@KEY" in it mentions that member
     inbox.py NODE_FOLDER DATABASE summaries             print what is new at each channel's keepers, without fetching it
     inbox.py NODE_FOLDER DATABASE newest CHANNEL        print a channel's newest messages, however far behind the inbox is
     inbox.py NODE_FOLDER DATABASE skip CHANNEL          give up a channel's backlog, and go on with its newest messages
@@ -82,7 +82,7 @@ def line_of(message: Json) -> str:
     """Describes a previewed message."""
     payload = ERASED if message.get("erased") else UNSUPPORTED if message.get("unsupported") else base64.b64decode(message["payload"])
     text = "(hidden)" if message.get("void") else payload.decode(errors="backslashreplace")
-    return f"{message['id']} {message['author'][:8]} {text!r}"
+    return f"{message['id']} {message['author'][:8]} {text!r}" + (" (mentions you)" if message.get("mentioned") else "")
 
 
 def question_of(message: Json) -> str:
@@ -92,6 +92,11 @@ def question_of(message: Json) -> str:
     except (ValueError, KeyError, TypeError):
         return ""
     return question if isinstance(question, str) and re.fullmatch(r"[0-9]{1,18}-[0-9a-f]{40}", question) else ""
+
+
+def mentioned_in(payload: bytes) -> list[str]:
+    """Returns the keys that a text names after an @, each once."""
+    return sorted({key.decode() for key in re.findall(rb"@([0-9a-f]{64})\b", payload)})
 
 
 class Inbox:
@@ -238,8 +243,9 @@ class Inbox:
     def send(self, key: str, channel: str, payload: bytes, answers: str) -> bool:
         """Sends a draft, unless the node has yet to get what it answers. It names that, unless the node has skipped or forgotten it."""
         path = f"/v1/channels/{urllib.parse.quote(channel, safe='')}"
+        messages = f"{path}/messages?mentions={','.join(mentioned_in(payload))}"
         try:
-            self.request(f"{path}/messages?answers={urllib.parse.quote(answers)}", payload, key).close()
+            self.request(f"{messages}&answers={urllib.parse.quote(answers)}", payload, key).close()
             return True
         except urllib.error.HTTPError as error:
             if error.code != 409:  # unknown_answer or forgotten_answer
@@ -251,7 +257,7 @@ class Inbox:
             forgotten = json.load(error)["code"] == "forgotten_answer"
         if not forgotten and int(answers.partition("-")[0]) >= status["floor"] and answers not in status["gaps"]:
             return False
-        self.request(f"{path}/messages", payload, key).close()
+        self.request(messages, payload, key).close()
         return True
 
     def tell(self, key: str, reason: str) -> None:
@@ -279,6 +285,10 @@ class Inbox:
                     print(summary["channel"], f"({summary['error']})")
                 else:
                     print(summary["channel"], summary["new"], line_of(summary["newest"]) if "newest" in summary else "")
+                    for mention in summary.get("mentions", []):
+                        print("  mentions you:", mention)
+                    if summary.get("more_mentions"):
+                        print("  (there may be more mentions)")
 
     def newest(self, channel: str) -> None:
         """Prints a preview, and stores none of it: the stream brings each message later. A reply comes with its question."""

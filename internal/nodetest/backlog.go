@@ -3,6 +3,8 @@ package nodetest
 import (
 	"fmt"
 	"testing"
+
+	"kestrel.example/skein"
 )
 
 // Numbered returns the texts "m1", "m2" and so on, from one number up to and including another.
@@ -22,3 +24,10 @@ func NewBacklog(t testing.TB, count int) KeptPair {
 
 // Keep sends the texts, and waits until they are kept.
 func (m *Member) Keep(texts ...string) { Check(m.WaitKept(Context(m.t), m.Say(texts...))) }
+
+// Mention sends a text that mentions another member, and waits until it is kept.
+func (m *Member) Mention(text string, other *Member) skein.ID {
+	id := Must(m.SendDraft(Context(m.t), skein.Draft{Payload: []byte(text), Mentions: []skein.Key{other.Node.Key()}})).ID
+	Check(m.WaitKept(Context(m.t), id))
+	return id
+}

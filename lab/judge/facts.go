@@ -10,7 +10,8 @@ type facts struct {
 	Missing  []declaration
 	Naps     []nap
 	// Pushes are by phone, in no order.
-	Pushes map[int][]push
+	Pushes   map[int][]push
+	Mentions []mention
 }
 
 type channelFacts struct {
@@ -65,6 +66,7 @@ func (f *facts) channel(index, messages int) *channelFacts {
 
 func (f *facts) merge(other *facts) {
 	f.Missing, f.Naps = append(f.Missing, other.Missing...), append(f.Naps, other.Naps...)
+	f.Mentions = append(f.Mentions, other.Mentions...)
 	for _, pushes := range other.Pushes {
 		f.addPushes(pushes)
 	}
@@ -117,6 +119,7 @@ func (w *worker) gather() {
 	f := &w.sheet.Facts
 	f.Missing, f.Naps = append(f.Missing, w.missing...), append(f.Naps, w.naps...)
 	f.addPushes(w.pushes)
+	f.Mentions = append(f.Mentions, w.mentions...)
 	presence, remains := w.awake(w.presence(w.node)), w.history.Remains(w.node)
 	for i := range w.threads {
 		t := &w.threads[i]

@@ -24,13 +24,14 @@ type push struct {
 
 // keeperTally is the part of a tally that is about keepers.
 type keeperTally struct {
-	FalselySynced, Unpushed, PushWakes int64
-	Upload                             rate
+	FalselySynced, Unpushed, Mispushed, PushWakes int64
+	Upload                                        rate
 }
 
 func (k *keeperTally) merge(other *keeperTally) {
 	k.FalselySynced += other.FalselySynced
 	k.Unpushed += other.Unpushed
+	k.Mispushed += other.Mispushed
 	k.PushWakes += other.PushWakes
 	k.Upload.merge(&other.Upload)
 }
@@ -197,7 +198,7 @@ func (w *worker) owedPush(pushes []push, asleep span, keptAt int64) bool {
 // reportKeeping adds the keepers' figures and verdicts to a report that has its tables.
 func (x *Examiner) reportKeeping(r *report.Report) {
 	k := &x.tally.Keeping
-	r.Promises.FalselySynced, r.Promises.Unpushed = k.FalselySynced, k.Unpushed
+	r.Promises.FalselySynced, r.Promises.Unpushed, r.Promises.Mispushed = k.FalselySynced, k.Unpushed, k.Mispushed
 	pushes := 0
 	for _, made := range x.facts.Pushes {
 		pushes += len(made)

@@ -25,12 +25,14 @@ type story struct {
 	lookCosts []lookCost
 	pushes    []push
 	pushWakes int64
+	mentions  []mention
 	// discarded counts the bundle bytes that its sessions threw away.
 	discarded int64
 }
 
 // thread is the part of a story that lies in one channel.
 type thread struct {
+	listening          listening
 	channel, messages  int
 	events             []event
 	stored, kept       []event
@@ -91,6 +93,7 @@ type second struct{ up, down, packets int64 }
 // read replaces s with the story of a node.
 func (s *story) read(node int, log []byte) error {
 	s.node, s.garbled, s.missing, s.cpu, s.rss = node, 0, nil, 0, 0
+	s.mentions = nil
 	s.naps, s.sleptAt, s.lookCosts, s.pushes, s.pushWakes, s.discarded = nil, nil, nil, nil, 0, 0
 	s.traffic = append(s.traffic[:0], make([]second, s.seconds)...)
 	s.repairs = append(s.repairs[:0], make([]int64, len(s.plan.Scenario.Faults))...)
@@ -179,6 +182,8 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		return s.applySleep(code, args, at, t)
 	case opKept, opKeeperSync, opPushed, opPushWoke:
 		return s.applyKeeping(code, args, at, t)
+	case opMentions, opListens:
+		return s.applyMentioning(code, args, at, t)
 	case opEncoded:
 		if t.knows(args[0]) { // a damaged payload may name any Seq, and is counted where it is read
 			t.sizes = append(t.sizes, encodedSize{uint32(args[0]), int32(args[1])})

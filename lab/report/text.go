@@ -197,5 +197,8 @@ func (r *Report) writeVerdict(text *strings.Builder) {
 	if r.KeeperMbit.Max > 0 {
 		fmt.Fprintf(text, ", %d falsely synced, %d unpushed", p.FalselySynced, p.Unpushed)
 	}
+	if p.Mispushed > 0 {
+		fmt.Fprintf(text, ", %d mispushed", p.Mispushed)
+	}
 	text.WriteString(".\n")
 }

@@ -71,6 +71,7 @@ type Chaos struct {
 	KeeperMbit float64
 	Keeping
 	Previewing
+	Mentioning
 	Mirroring
 	// Moderates is how many times each app moderates, on average. All channels must then be owned. With Bans it also bans, and
 	// with Revokes about two of them revoke the invite.

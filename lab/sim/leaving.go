@@ -83,6 +83,7 @@ func (c *chaos) comeOrGo() {
 func (m *member) leave(s *seat) {
 	m.peek(s, m.clock)
 	s.mayBeDeleted = true
+	m.stopListening(s)
 	s.channel.Depart(m.mono())
 	if m.run.trace != nil {
 		m.trace(s, "leaves")

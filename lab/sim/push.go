@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"kestrel.example/skein/internal/base/mono"
 	pushes "kestrel.example/skein/internal/proto/push"
@@ -16,7 +17,8 @@ func (*pushService) Accepts(pushes.Target) bool { return true }
 
 func (k *pushService) Post(p pushes.Push) pushes.Result {
 	run, room := k.fleet.run, k.fleet.rooms[p.Channel]
-	phone, _ := strconv.Atoi(p.Endpoint)
+	number, _, _ := strings.Cut(p.Endpoint, "#")
+	phone, _ := strconv.Atoi(number)
 	entry, err := k.node.Channel(p.Channel).Get(p.ID)
 	if err != nil {
 		return pushes.Result{Outcome: pushes.Sent} // it has been trimmed since
@@ -25,6 +27,10 @@ func (k *pushService) Post(p pushes.Push) pushes.Result {
 	wrong := (*keeperHost)(k).checkPush(room, phone, entry.Message)
 	k.world.later(k.host, func() error {
 		z := run.members[phone].sleeper
+		if z == nil { // it never sleeps, and has subscribed to its mentions
+			k.recorder.Pushed(at, room.index, phone, seq, 0)
+			return wrong
+		}
 		delay, lost := z.Push()
 		if k.recorder.Pushed(at, room.index, phone, seq, delay); !lost {
 			z.m.at(max(at.Add(delay), k.world.now), func(now mono.Time) { z.pushed(now, room.index) })
@@ -36,7 +42,7 @@ func (k *pushService) Post(p pushes.Push) pushes.Result {
 
 // subscribe follows an attachment.
 func (m *member) subscribe(s *seat) {
-	if !m.run.plan.Subscribes(s.index, m.index) {
+	if m.listen(s); !m.run.plan.Subscribes(s.index, m.index) {
 		return
 	}
 	m.at(m.clock, func(mono.Time) {

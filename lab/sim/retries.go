@@ -162,7 +162,7 @@ func (c *chaos) retry(s *seat, seq plan.Seq) bool {
 	}
 	sent := sending{Send: plan.Send{Channel: s.index, Seq: seq, Due: m.clock, Payload: old.payload}, room: s.room, key: old.key, post: seq, repeats: true}
 	earlier := s.triesOf(old.key)
-	id, saved, err := s.channel.Send(m.mono(), old.key, old.payload)
+	id, saved, err := m.submit(s, seq, old.key, old.payload)
 	known := slices.IndexFunc(earlier, func(t try) bool { return t.id == id })
 	first := slices.IndexFunc(earlier, func(t try) bool { return !t.inherited })
 	switch {
@@ -187,6 +187,7 @@ func (c *chaos) retry(s *seat, seq plan.Seq) bool {
 	}
 	s.lineage.retries.Store(id, seq)
 	m.noteSending(sent.Send)
+	m.noteMentions(s, seq, old.key)
 	m.recorder.Retry(m.clock, s.index, seq, sent.post)
 	sent.id = id
 	m.accepted(s, sent)

@@ -24,6 +24,7 @@ func subscribe(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 		PublicKey string  `json:"p256dh"`
 		Auth      string  `json:"auth"`
 		All       bool    `json:"all_devices"`
+		Mentions  bool    `json:"mentions_only"`
 	}
 	return runErrand(w, r, &body, func(ctx context.Context) error {
 		switch {
@@ -33,8 +34,10 @@ func subscribe(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 			return fmt.Errorf(`%w: "all_devices" needs an empty "endpoint"`, view.ErrBadRequest)
 		case body.All:
 			return c.UnsubscribeAll(ctx)
+		case body.Mentions:
+			return view.Subscribe(ctx, c.SubscribeToMentions, *body.Endpoint, body.PublicKey, body.Auth)
 		}
-		return view.Subscribe(ctx, c, *body.Endpoint, body.PublicKey, body.Auth)
+		return view.Subscribe(ctx, c.Subscribe, *body.Endpoint, body.PublicKey, body.Auth)
 	})
 }
 

@@ -23,11 +23,15 @@ type sentReply struct {
 }
 
 func send(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
-	query, err := parameters(r, "answers")
+	query, err := parameters(r, "answers", "mentions")
 	if err != nil {
 		return err
 	}
 	answers, err := view.ParseIDs(strings.Join(query["answers"], ","))
+	if err != nil {
+		return err
+	}
+	mentions, err := view.ParseKeys(strings.Join(query["mentions"], ","))
 	if err != nil {
 		return err
 	}
@@ -39,7 +43,7 @@ func send(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	if err != nil {
 		return err
 	}
-	sent, err := c.Submit(r.Context(), key, payload, answers...)
+	sent, err := c.SendDraft(r.Context(), skein.Draft{Key: key, Payload: payload, Answers: answers, Mentions: mentions})
 	if err != nil {
 		return err
 	}

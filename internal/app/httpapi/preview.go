@@ -95,18 +95,20 @@ func skip(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 
 // summary has either New or Error.
 type summary struct {
-	Channel skein.ChannelID `json:"channel"`
-	New     *int            `json:"new,omitempty"`
-	Newest  json.RawMessage `json:"newest,omitempty"`
-	Code    string          `json:"code,omitempty"`
-	Error   string          `json:"error,omitempty"`
+	Channel      skein.ChannelID `json:"channel"`
+	New          *int            `json:"new,omitempty"`
+	Mentions     []string        `json:"mentions,omitempty"`
+	MoreMentions bool            `json:"more_mentions,omitempty"`
+	Newest       json.RawMessage `json:"newest,omitempty"`
+	Code         string          `json:"code,omitempty"`
+	Error        string          `json:"error,omitempty"`
 }
 
 func summaryOf(s skein.Summary) summary {
 	if s.Err != nil {
 		return summary{Channel: s.Channel, Code: view.Code(s.Err), Error: s.Err.Error()}
 	}
-	out := summary{Channel: s.Channel, New: &s.New}
+	out := summary{Channel: s.Channel, New: &s.New, Mentions: view.IDTexts(s.Mentions), MoreMentions: s.MoreMentions}
 	if s.Newest != nil {
 		out.Newest = appendMessage(nil, *s.Newest)
 	}

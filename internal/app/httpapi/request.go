@@ -70,14 +70,14 @@ func readPayload(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, e
 }
 
 // parameters returns the query, which may hold only the names given: a misspelt "after" that was ignored
-// would deliver the whole log again. Only "answers" is a list.
+// would deliver the whole log again. Only "answers" and "mentions" are lists.
 func parameters(r *http.Request, names ...string) (url.Values, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", view.ErrBadRequest, err)
 	}
 	for name, values := range query {
-		if !slices.Contains(names, name) || len(values) > 1 && name != "answers" {
+		if !slices.Contains(names, name) || len(values) > 1 && name != "answers" && name != "mentions" {
 			return nil, fmt.Errorf("%w: parameter %q is unknown or repeated; this request takes %q", view.ErrBadRequest, name, names)
 		}
 	}

@@ -34,13 +34,13 @@ func fleetOf(f skein.Fleet) *Fleet {
 }
 
 // Subscribe takes a subscription's keys in URL-safe base64, as browsers and push libraries give them.
-func Subscribe(ctx context.Context, c *skein.Channel, endpoint, publicKey, auth string) error {
+func Subscribe(ctx context.Context, subscribe func(context.Context, skein.Subscription) error, endpoint, publicKey, auth string) error {
 	key, keyErr := base64.RawURLEncoding.DecodeString(strings.TrimRight(publicKey, "="))
 	secret, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(auth, "="))
 	if err != nil || keyErr != nil {
 		return fmt.Errorf("%w: a subscription's keys are in URL-safe base64", skein.ErrBadPush)
 	}
-	return c.Subscribe(ctx, skein.Subscription{Endpoint: endpoint, PublicKey: key, Auth: secret})
+	return subscribe(ctx, skein.Subscription{Endpoint: endpoint, PublicKey: key, Auth: secret})
 }
 
 // Kept reports whether a message is kept, once it is or wait has passed.

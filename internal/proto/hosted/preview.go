@@ -8,7 +8,7 @@ import (
 
 // previews returns the channel's log as the source of previews.
 func (c *Channel) previews() *preview.Log {
-	log := &preview.Log{Store: c.config.Store}
+	log := &preview.Log{Channel: c.config.ID, Store: c.config.Store}
 	if c.config.Guard != nil {
 		log.Records = previewRecords{c.config.Guard}
 	}

@@ -57,13 +57,26 @@ func (p pushed) Newest(after, upTo uint64) (news []push.Entry) {
 			continue
 		}
 		if shown++; len(news) == 0 || e.Message.Author != news[0].Message.Author {
-			news = append(news, push.Entry{Index: e.Position.Index, Message: e.Message, Arrived: p.Wall().Add(-p.config.Store.Since(e))})
+			news = append(news, p.entry(e))
 		}
 		if len(news) == 2 || shown == newestShown {
 			break
 		}
 	}
 	return news
+}
+
+func (p pushed) Entries(after, upTo uint64) ([]push.Entry, error) {
+	stored, err := p.config.Store.ReadRange(after, upTo)
+	entries := make([]push.Entry, len(stored))
+	for i, e := range stored {
+		entries[i] = p.entry(e)
+	}
+	return entries, err
+}
+
+func (p pushed) entry(e store.Entry) push.Entry {
+	return push.Entry{Index: e.Position.Index, Message: e.Message, Arrived: p.Wall().Add(-p.config.Store.Since(e)), Repeat: e.Repeat}
 }
 
 // backFrom yields the log's entries from an index down to that after another. A damaged record is mended in time, and the next message's push stands for it.

@@ -3,6 +3,7 @@ package preview
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/format/mention"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 )
@@ -38,25 +39,30 @@ func Landmarks(log *store.Store, self wire.Key) []wire.ID {
 	return ids
 }
 
-// countNew returns how many messages of other authors the member lacks.
-func (l *Log) countNew(member wire.Key, q *Request) int {
+// countNew returns how many messages of other authors the member lacks, and those that mention it.
+func (l *Log) countNew(member wire.Key, q *Request) (int, Mentions) {
 	estimate := l.entriesAbove(member, q)
 	if estimate > 2*ExactCount {
-		return estimate
+		return estimate, l.mentionsAfter(member, l.Store.End().Index-uint64(estimate), q.Floor)
 	}
 	w := walk{log: l.Store, floor: q.Floor, had: map[wire.ID]bool{}, messages: map[wire.ID]*wire.Message{}}
 	w.add(q.Landmarks, true)
 	w.add(l.Store.DurableHeads(), false)
-	count := 0
+	count, mentions := 0, []wire.ID(nil)
 	for steps := 0; w.lacking > 0; steps++ {
 		if steps == maxWalked {
-			return max(count, estimate)
+			lacked := min(uint64(max(count, estimate)), l.Store.End().Index-l.Store.First().Index)
+			found := l.mentionsAfter(member, l.Store.End().Index-lacked, q.Floor)
+			found.Complete = false // those that the walk has not reached may lie anywhere
+			return max(count, estimate), found
 		}
 		if m := w.step(); m != nil && m.Author != member && l.shows(m) {
-			count++
+			if count++; mention.Names(m, l.Channel, member) {
+				mentions = append(mentions, m.ID)
+			}
 		}
 	}
-	return count
+	return count, listed(mentions)
 }
 
 func (l *Log) shows(m *wire.Message) bool {

@@ -28,9 +28,11 @@ type Records interface {
 
 // Log is a keeper's log of one channel, as the source of previews.
 type Log struct {
-	Store *store.Store
+	Channel wire.ChannelID
+	Store   *store.Store
 	// Records is nil in an open channel.
 	Records Records
+	index   mentionIndex
 }
 
 func (l *Log) state() State {
@@ -68,7 +70,7 @@ func (l *Log) Answer(member wire.Key, q *Request) ([]byte, error) {
 	p.Found, p.Passes = true, l.passes(p.Entries)
 	p.Covered = slices.DeleteFunc(slices.Clone(q.Noted), func(id wire.ID) bool { return !l.Store.Logged(id) })
 	if q.Span == Summary {
-		p.New = l.countNew(member, q)
+		p.New, p.Mentions = l.countNew(member, q)
 	}
 	return p.append(nil, q), l.Store.ReadFault()
 }

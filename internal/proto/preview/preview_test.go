@@ -32,12 +32,12 @@ func TestACountIncludesALowMessageThatTheKeeperLoggedEarly(t *testing.T) {
 		landmarks []wire.ID
 		want      int
 	}{{nil, 12}, {main[8:], 2}, {main[5:6], 5}, {[]wire.ID{side[1], main[8]}, 0}, {[]wire.ID{side[0], {Height: 4}}, 10}} {
-		if got := logOf(keeper).countNew(wire.Key{}, &Request{Landmarks: c.landmarks}); got != c.want {
+		if got, _ := logOf(keeper).countNew(wire.Key{}, &Request{Landmarks: c.landmarks}); got != c.want {
 			t.Errorf("after %v it counts %d, want %d", c.landmarks, got, c.want)
 		}
 	}
 	author := keeper.Store.Get(root[0]).Publisher
-	if got := logOf(keeper).countNew(author, &Request{}); got != 0 {
+	if got, _ := logOf(keeper).countNew(author, &Request{}); got != 0 {
 		t.Errorf("it counts %d of the member's own messages", got)
 	}
 }

@@ -49,7 +49,8 @@ func readState(r *wire.Reader) State {
 
 // Reply answers a Request.
 //
-//	state | 1 if it has a page: (a bit for each noted ID | edge | more | new | count, entries | count, sized records)
+//	state | 1 if it has a page: (a bit for each noted ID | edge | more | new | count, entries | count, sized records | mentions)
+//	mentions   only in a summary: 1 if complete | count, IDs
 //	entry   position | 1 if late + 2 if a repeat | arrived, in Unix milliseconds | length, the message as a solo bundle
 type Reply struct {
 	State
@@ -63,8 +64,9 @@ type Reply struct {
 	// Edge is the position from which to go on in the same direction, and More is true if the log has entries beyond it.
 	Edge store.Position
 	More bool
-	// New counts the messages that the member lacks, for a Summary.
-	New int
+	// For a Summary, New counts the messages that the member lacks, and Mentions lists those that mention it.
+	New      int
+	Mentions Mentions
 	// Passes holds the records that admit the entries' authors to an owned channel.
 	Passes [][]byte
 }
@@ -93,6 +95,9 @@ func (p *Reply) append(b []byte, q *Request) []byte {
 	for _, raw := range p.Passes {
 		b = appendSized(b, raw)
 	}
+	if q.Span == Summary {
+		b = AppendList(appendFlag(b, p.Mentions.Complete), p.Mentions.IDs)
+	}
 	return b
 }
 
@@ -113,6 +118,9 @@ func ReadReply(r *wire.Reader, q *Request) *Reply {
 	}
 	for range r.Count(r.Len()) {
 		p.Passes = append(p.Passes, slices.Clone(r.Sized())) // a stored record must not hold the whole answer
+	}
+	if q.Span == Summary && r.Len() > 0 {
+		p.Mentions = Mentions{Complete: r.Byte() == 1, IDs: ReadList(r, MaxMentions)}
 	}
 	return p
 }

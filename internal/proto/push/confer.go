@@ -32,6 +32,8 @@ const (
 //	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms | or finds it too old[1] | the IDs of its last pushes)
 //	2 | first row | digests[8] | (scope)            answer: next row | rows
 //	(3)                                             answer: too many[1] | the hashes[8] of the rows that may be owed reminders
+//
+// mentionconfer.go has a fourth.
 const askStage, askRows, askUnheeded = 1, 2, 3
 
 // stage is where a sibling stands with some heads.
@@ -302,6 +304,8 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 		return p.differingRows(&r)
 	case askUnheeded:
 		return p.unheeded(now)
+	case askAlerts:
+		return p.answerAlerts(now, &r)
 	}
 	theirs, heads := r.Uint64(), r.IDs(nil, 1<<14)
 	theirs, of := widest(theirs, &r)

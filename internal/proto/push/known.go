@@ -26,6 +26,22 @@ type known struct {
 	end   uint64
 }
 
+// mayCover reports whether a message is low enough to lie under the heads.
+func (k *known) mayCover(id wire.ID) bool {
+	return len(k.heads) > 0 && id.Height <= k.heads[len(k.heads)-1].Height
+}
+
+// extend has pushes wait for longer if the log has grown, since history may still be arriving.
+func (k *known) extend(now mono.Time, end uint64) {
+	if end > k.end {
+		k.until, k.end = now.Add(knownWait), end
+	}
+}
+
+func (p *Pusher) hasHeads(heads []wire.ID) bool {
+	return !slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) })
+}
+
 // learnKnown takes the heads of a row's first subscription. Later words name none.
 func (row *subscriber) learnKnown(now mono.Time, heads []wire.ID) {
 	if len(heads) > 0 && !slices.Equal(heads, row.known.heads) {
@@ -53,16 +69,14 @@ func (p *Pusher) takeKnown(now mono.Time, of word, encoded []byte) {
 // holdsBack reports whether a subscriber may have a notice's message. It has then been put back, or owed nothing.
 func (p *Pusher) holdsBack(now mono.Time, row *subscriber, n *notice) bool {
 	heads := row.known.heads
-	if end := p.channel.End(); end > row.known.end { // history may still be arriving
-		row.known.until, row.known.end = now.Add(knownWait), end
-	}
+	row.known.extend(now, p.channel.End())
 	switch {
-	case len(heads) == 0 || n.Message.ID.Height > heads[len(heads)-1].Height:
+	case !row.known.mayCover(n.Message.ID):
 	case p.hasAll(heads):
 		row.settle(p.channel.End())
 		p.finish(row)
 		return true
-	case now < row.known.until && slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
+	case now < row.known.until && !p.hasHeads(heads):
 		p.wait(row, now.Add(knownCheck))
 		p.wake(now)
 		return true

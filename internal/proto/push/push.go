@@ -21,6 +21,8 @@ type Push struct {
 	// ID is that of the newest message which another key has written. It stands for all earlier ones too.
 	ID   wire.ID
 	Text []byte
+	// Mention is true if the message mentions the device's key. It then stands only for itself, and no later push may replace it.
+	Mention bool
 }
 
 // Outcome is what has become of a push.
@@ -108,6 +110,8 @@ type Channel interface {
 	Index(id wire.ID) uint64
 	// Newest returns the last message between two ends of the log that an app would show, and then the last by another author.
 	Newest(after, upTo uint64) []Entry
+	// Entries returns all those between two ends of the log that are not trimmed, or only the first of them if a read fails.
+	Entries(after, upTo uint64) ([]Entry, error)
 	// Shows is false for a message that has since become void or been redacted.
 	Shows(m *wire.Message) bool
 	// Serves is false for a key that is banned, or whose join the keeper has yet to get. Knows is false for the latter.
@@ -145,6 +149,8 @@ type Pusher struct {
 	retrying
 	reminding
 	dating
+	mentionLog
+	inquiring
 }
 
 // New returns a pusher with the rows that were saved. It asks its siblings for those that it lacks.
@@ -156,6 +162,11 @@ func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher 
 	}
 	p.startEnd = channel.End()
 	p.newAfter, p.seen, p.newAt = p.startEnd, p.startEnd, now
+	for _, row := range p.table.rows {
+		if row.listens() {
+			p.listen(now, row, 0)
+		}
+	}
 	return p
 }
 
@@ -186,6 +197,7 @@ func (p *Pusher) Tick(now mono.Time) {
 	p.noteGrowth(now)
 	if p.tickFile(now); !p.idle {
 		p.tickConference(now)
+		p.tickMentions(now)
 		p.tickSweep(now)
 	}
 }

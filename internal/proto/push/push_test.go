@@ -29,7 +29,7 @@ func (r refusing) Knows(wire.Key) bool    { return r.knows }
 
 func (r refusing) Newest(_, _ uint64) []Entry {
 	b := wire.NewSolo(r.ID(), ed25519.NewKeyFromSeed(make([]byte, 32)), wire.Nonce{}, nil, nil)
-	return []Entry{{1, &b.Messages[0], r.Wall()}}
+	return []Entry{{Index: 1, Message: &b.Messages[0], Arrived: r.Wall()}}
 }
 
 func TestAKeeperThatLacksASubscribersJoinLeavesThePushToItsSiblings(t *testing.T) {

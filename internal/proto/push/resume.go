@@ -17,5 +17,5 @@ func (p *Pusher) Resuming(now mono.Time) bool {
 	}
 	// A push that is under way stands for all earlier messages too.
 	underWay := slices.ContainsFunc(p.siblings[:], func(s sibling) bool { return s.stage == pushing })
-	return max(p.covered, p.hasty) < min(p.startEnd, p.channel.End()) && !underWay
+	return max(p.covered, p.hasty) < min(p.startEnd, p.channel.End()) && !underWay || p.resumingMentions()
 }

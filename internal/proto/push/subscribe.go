@@ -131,7 +131,7 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 func (p *Pusher) refuses(row *subscriber) fleet.Refusal {
 	others, renews := 0, false
 	for _, other := range p.table.byKey[row.Device] {
-		if own := row.follows(other) || row.target.Endpoint == other.target.Endpoint; other.live() && !own {
+		if own := row.follows(other) || row.target.address() == other.target.address(); other.live() && !own {
 			others++
 		}
 		renews = renews || row.follows(other)
@@ -165,7 +165,7 @@ func (row *subscriber) amends(other *subscriber) bool {
 
 // ends reports whether a row takes the place of another of its key. The same endpoint shows a folder that was made anew.
 func (row *subscriber) ends(other *subscriber) bool {
-	return other.live() && row.later(other.word) && (row.follows(other) || row.target.Endpoint == other.target.Endpoint)
+	return other.live() && row.later(other.word) && (row.follows(other) || row.target.address() == other.target.address())
 }
 
 // retire ends the subscriptions that a row takes the place of, or else that row if it is one. Every keeper makes the same ends.
@@ -186,6 +186,7 @@ func (p *Pusher) end(now mono.Time, row *subscriber) {
 
 // handOn has what one row is still owed pushed to another.
 func (p *Pusher) handOn(now mono.Time, from, to *subscriber) {
+	p.handOnAlerts(now, from, to)
 	if from.owing() && to.loud() {
 		to.from, to.since, to.heeded, to.served = from.from, from.since, from.heeded, min(from.served, from.heeded)
 		p.enqueue(now, to, &p.queues[mainLane])
@@ -201,6 +202,13 @@ func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
 	p.unsaved = append(p.unsaved, s.Append(nil))
 	if p.tableChanged(now); !row.target.equal(before.target) || row.Muted != before.Muted {
 		p.redirect(now, row, before.loud(), doubt)
+	}
+	if row.listens() && !before.listens() {
+		since := min(int64(row.Serial), p.channel.Wall().UnixMilli()) - doubt.Milliseconds()
+		if doubt > 0 && !p.informed { // it is copying a table that it has lost, whose rows may have been renewed since they began
+			since = 0
+		}
+		p.listen(now, row, since)
 	}
 	p.retire(now, row)
 }

@@ -20,6 +20,8 @@ type Entry struct {
 	Index   uint64
 	Message *wire.Message
 	Arrived time.Time
+	// Repeat is true if an earlier entry has the same post.
+	Repeat bool
 }
 
 // notice is a message that is being pushed.
@@ -195,7 +197,12 @@ func (p *Pusher) owed(now mono.Time, row *subscriber) *notice {
 	return row.newsAfter(row.served, p.notices)
 }
 
+// finish ends a subscriber's turn. One that has further alerts gets in line again.
 func (p *Pusher) finish(row *subscriber) {
+	if len(row.alerts) > 0 {
+		row.overdue, row.backoff, p.queues[mainLane] = false, backoff{}, append(p.queues[mainLane], row)
+		return
+	}
 	row.queued, row.overdue, row.backoff, p.pending = false, false, backoff{}, p.pending-1
 	p.rest()
 }
@@ -205,6 +212,9 @@ func (p *Pusher) postNext(now mono.Time, id laneID) bool {
 	row := p.queues[id][0]
 	p.queues[id] = p.queues[id][1:]
 	n := p.owed(now, row)
+	if n == nil && len(row.alerts) > 0 {
+		return p.postAlert(now, id, row)
+	}
 	if n == nil {
 		p.partial = p.partial || row.loud() && !p.channel.Knows(row.Device)
 		p.finish(row)
@@ -213,9 +223,9 @@ func (p *Pusher) postNext(now mono.Time, id laneID) bool {
 	if p.holdsBack(now, row, n) {
 		return false
 	}
-	to := row.word
+	to, push := row.word, Push{Target: row.target, Channel: p.channel.ID(), ID: n.Message.ID, Text: n.text}
 	row.posted = max(n.Index, row.served)
-	p.sender.post(now, id, Push{row.target, p.channel.ID(), n.Message.ID, n.text}, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
+	p.sender.post(now, id, push, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true
 }
 
@@ -251,6 +261,9 @@ func (p *Pusher) Close() {
 		return
 	}
 	p.deferred, p.failed, p.notices = nil, nil, nil
+	if p.inquiry != nil {
+		p.inquiry.cancel()
+	}
 	for id := range laneCount {
 		l := &p.sender.lanes[id]
 		p.queues[id], l.line = nil, slices.DeleteFunc(l.line, func(other *Pusher) bool { return other == p })

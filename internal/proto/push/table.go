@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
@@ -28,6 +29,9 @@ type Target struct {
 	Endpoint        string
 	PublicKey, Auth []byte
 }
+
+// address returns the endpoint, whichever messages it is subscribed to.
+func (t Target) address() string { return strings.TrimSuffix(t.Endpoint, mentionsSuffix) }
 
 func (t Target) equal(other Target) bool {
 	return t.Endpoint == other.Endpoint && bytes.Equal(t.PublicKey, other.PublicKey) && bytes.Equal(t.Auth, other.Auth)
@@ -84,8 +88,13 @@ func (w *word) later(other word) bool {
 	return cmp.Or(cmp.Compare(w.Serial, other.Serial), cmp.Compare(w.hash, other.hash)) > 0
 }
 
-// loud reports whether it is pushed to.
-func (w *word) loud() bool { return w.Endpoint != "" && !w.Muted }
+func (w *word) wantsPushes() bool { return w.Endpoint != "" && !w.Muted }
+
+// loud reports whether it wants the channel's newest message, and listens whether it wants its mentions instead.
+func (w *word) loud() bool { return w.wantsPushes() && !w.listens() }
+func (w *word) listens() bool {
+	return w.wantsPushes() && strings.HasSuffix(w.target.Endpoint, mentionsSuffix)
+}
 
 // subscriber is a device's word, and what this keeper knows of that device since it started.
 type subscriber struct {
@@ -96,6 +105,7 @@ type subscriber struct {
 	spokenFor bool
 	known     known
 	debt
+	alerting
 }
 
 func (row *subscriber) live() bool { return row != nil && row.Endpoint != "" }

@@ -28,6 +28,8 @@ const (
 	previewHold = 2 * time.Second
 	// shortPage is the size of a page that all three keepers send, and of any page from a keeper whose uplink is full.
 	shortPage = 32 << 10
+	// indexPause lies between two steps of indexing mentions, each of which takes under a millisecond.
+	indexPause = 2 * time.Millisecond
 )
 
 // previewDesk is a desk's part in previews.
@@ -36,6 +38,8 @@ type previewDesk struct {
 	Previews *preview.Log
 	// followers wait at the end of the log, oldest first.
 	followers []follower
+	// indexAt is the earliest time for the next step of indexing mentions.
+	indexAt mono.Time
 }
 
 type follower struct {
@@ -79,7 +83,23 @@ func (d *Desk) servePage(now mono.Time, request session.Request, r *wire.Reader)
 	}
 	answer, err := d.Previews.Answer(request.From(), &q)
 	d.answerPreview(request, answer, err)
+	if q.Span == preview.Summary && d.Previews.Indexing() {
+		d.due = min(d.due, now.Add(indexPause))
+		d.shelf.Touch()
+	}
 	return 0
+}
+
+// indexMentions keeps the index of mentions up with the log and with the summaries that were asked for.
+func (d *Desk) indexMentions(now mono.Time) {
+	if d.Previews == nil || !d.Previews.Indexing() {
+		return
+	}
+	if now >= d.indexAt {
+		d.indexAt = now.Add(indexPause)
+		d.Previews.IndexMentions()
+	}
+	d.due = min(d.due, d.indexAt)
 }
 
 // answerPreview has the caller ask again after an error of the disk.
@@ -100,6 +120,7 @@ func (d *Desk) answerPreview(request session.Request, answer []byte, err error) 
 
 // tellFollowers answers those for which the log has grown, or whose time is up.
 func (d *Desk) tellFollowers(now mono.Time) {
+	d.indexMentions(now)
 	d.followers = slices.DeleteFunc(d.followers, func(f follower) bool {
 		if now < f.until && d.Previews.AtEnd(&f.asked) {
 			d.due = min(d.due, f.until)

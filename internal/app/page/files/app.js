@@ -16,9 +16,9 @@ import { Room } from "./room.js";
 import { unsentRow, voidRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
-import { refreshSummaries, stillToCome } from "./summaries.js";
+import { mentionToCome, refreshSummaries, stillToCome } from "./summaries.js";
 import { began, isMuted } from "./typing.js";
-import { placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
+import { mentionUnread, placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
 import { dismiss, judgeWritten, voided } from "./voided.js";
 
 const REFRESH_MS = 1000; // at the latest; an event brings a refresh on sooner
@@ -60,10 +60,12 @@ function showChannels() {
   // The buttons outlive their counts, so that a busy channel does not take a click or the focus away.
   list($("channels"), rows.map(({ id, name }) => ({ id, name })), ({ id, name }) =>
     button("", () => choose(channels.find((c) => c.id === id), true),
-      element("bdi", "name", name), element("span", "not-sent", "not sent"), element("span", "unread")));
+      element("bdi", "name", name), element("span", "not-sent", "not sent"),
+      Object.assign(element("span", "at", "@"), { title: "You are mentioned" }), element("span", "unread")));
   rows.forEach(({ id, state, open, unread }, i) => {
     const made = Object.assign($("channels").children[i], { className: state, ariaCurrent: open });
     made.querySelector(".not-sent").hidden = !refused.has(id);
+    made.querySelector(".at").hidden = !mentionUnread(channels[i]) && !mentionToCome(channels[i]);
     Object.assign(made.lastChild, { hidden: unread === 0, textContent: unread.toLocaleString("en") });
   });
   const total = rows.reduce((sum, { unread }) => sum + unread, 0);

@@ -5,6 +5,7 @@ import { attach } from "./attachments.js";
 import { $, isolated, legible, list, nameOf } from "./dom.js";
 import { report } from "./errors.js";
 import { drafts, unsent } from "./kept.js";
+import { mentionedIn } from "./mentions.js";
 import { submit } from "./sender.js";
 import { TYPING_MS } from "./typing.js";
 
@@ -43,6 +44,12 @@ export function compose(channel) {
 /** Makes the draft a reply to a message, or with no ID to none. */
 export function answer(id = "", quote = "") {
   edit({ answers: id, quote });
+  $("text").focus();
+}
+
+/** Adds a mention of a member to the draft. */
+export function mention(text) {
+  edit({ text: `${draft.text}${/\S$/.test(draft.text) ? " " : ""}${text} ` });
   $("text").focus();
 }
 
@@ -97,7 +104,7 @@ export function startComposer(node, sent) {
     if ($("text").value !== draft.text) edit({ text: $("text").value });
     if (!draft.text.trim()) return;
     try {
-      submit(draft, ownName(), node());
+      submit({ ...draft, mentions: mentionedIn(draft.text) }, ownName(), node());
       edit({ text: "", answers: "", quote: "" });
       $("text").focus();
       sent();

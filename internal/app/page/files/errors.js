@@ -9,7 +9,7 @@ const words = {
   unauthorized: `This page has no access to the node. ${LINK}`,
   not_the_node: `What answers here is not your node, so it is sent nothing. Start the node. If it is running: ${LINK}`,
   not_found: "This node is no longer in that channel.",
-  too_large: "It is too long: a message holds about 64,000 bytes.",
+  too_large: "It is too long: a message holds about 64,000 bytes, and mentions up to 32 members.",
   unknown_answer: "The message that it answers is no longer kept here, so it cannot be a reply.",
   forgotten_answer: "The message that it answers is too old for any member in reach to remember, so it cannot be a reply.",
   busy: "The channel cannot take it yet.",

@@ -11,6 +11,9 @@ function shelf(kind) {
   };
 }
 
+/** By the start of a key, the whole key of each member whom the user has mentioned. */
+export const mentioned = shelf("mentioned");
+
 /** By channel, what is in the composer: {channel, title, key, text, answers, quote, restored}. Each edit draws a new key. */
 export const drafts = shelf("draft");
 

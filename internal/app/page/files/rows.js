@@ -1,10 +1,11 @@
 // How a message is drawn.
 
 import { contentOf, summaryOf } from "./attachments.js";
-import { answer, rewrite } from "./composer.js";
+import { answer, mention, rewrite } from "./composer.js";
 import { avatar, button, clip, element, isolated, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
 import { offerRemoval, offerRole } from "./members.js";
+import { mentionOf } from "./mentions.js";
 
 const QUOTE_WIDTH = 80;
 const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
@@ -48,10 +49,12 @@ export function logRow(message, post, own, goTo) {
     quote.dataset.id = post.reply_to;
     made.querySelector("p").before(quote);
   }
+  made.classList.toggle("mentioned", Boolean(message.mentioned));
   made.classList.toggle("erased", Boolean(message.erased));
   made.append(element("div", "actions", ...[
     message.under && !own && button("moderate ban", () => offerRole(message.author, "none", post.name), "Ban"),
     message.under && !message.erased && button("moderate remove", () => offerRemoval(message, quoteOf(post)), "Remove"),
+    !own && !message.erased && button("mention", () => mention(mentionOf(message.author, post.name)), "Mention"),
     !message.erased && button("answer", () => answer(message.id, quoteOf(post)), "Reply"),
   ].filter(Boolean)));
   return made;

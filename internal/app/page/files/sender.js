@@ -35,9 +35,10 @@ const base64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) 
 
 /** Returns the message's ID once the node has saved it. */
 async function offer(channel, message, device) {
-  const { key, name, text, answers, written } = message;
+  const { key, name, text, answers, written, mentions = [] } = message;
   note(message, { device });
-  const query = answers ? `?answers=${encodeURIComponent(answers)}` : "";
+  const given = [...(answers ? [["answers", answers]] : []), ...mentions.map((member) => ["mentions", member])];
+  const query = given.length > 0 ? `?${new URLSearchParams(given)}` : "";
   const body = JSON.stringify({ name, text, reply_to: answers || undefined, key, written });
   const { id } = await call("POST", `/channels/${channel.id}/messages${query}`, { body, headers: { "Idempotency-Key": key } });
   await watch(channel, [{ id, payload: base64(body) }]);

@@ -76,6 +76,9 @@ export function unreadCounter() {
   };
 }
 
+/** Reports whether one of a channel's unread messages mentions the user. */
+export const mentionUnread = (channel) => (sifted.get(channel.id)?.mentionAt ?? 0) > indexOf(readUpTo(channel));
+
 /** Finds where the user's messages are in the logs of these channels, and forgets those that no count needs. */
 export async function placeOwn(channels) {
   for (const sent of own.all()) {
@@ -97,7 +100,7 @@ async function siftIn(channel, self) {
   const [place, was] = [readUpTo(channel), sifted.get(channel.id)];
   const from = indexOf(place);
   if (from >= indexOf(channel.end) || lost.get(channel.id) === `${place} ${channel.end}`) return sifted.delete(channel.id);
-  const { through, indexes, changes = [] } = was && was.from <= from && from <= indexOf(was.through) ? was : { through: place, indexes: [] };
+  const { through, indexes, changes = [], mentionAt = 0 } = was && was.from <= from && from <= indexOf(was.through) ? was : { through: place, indexes: [] };
   if (through === channel.end && !channel.owner) return undefined; // a change of verdicts leaves the end where it is
   try {
     const { messages } = await call("GET", `/channels/${channel.id}/messages?limit=${SIFT_PAGE}&after=${encodeURIComponent(through)}`);
@@ -106,6 +109,7 @@ async function siftIn(channel, self) {
     if (news.length > 0 && through !== place) return sifted.set(channel.id, { from, through: place, indexes: [], changes: met });
     const found = messages.filter(({ repeat, void: isVoid, erased, author }) => repeat || isVoid || erased || author === self);
     return sifted.set(channel.id, {
+      mentionAt: indexOf(messages.findLast(({ mentioned, repeat }) => mentioned && !repeat)?.position ?? mentionAt),
       from, changes: met, through: messages.at(-1)?.position ?? through,
       indexes: [...indexes.filter((index) => index > from), ...found.map(({ position }) => indexOf(position))],
     });
