@@ -14,10 +14,10 @@ func TestAMentionIsSentMarkedAndShownInTheListUntilItIsRead(t *testing.T) {
 	ann := Found(t)
 	n := startNode(t, ann)
 	ann.Say(post("Ann Lee", "hello"))
-	b := openTab(t, n.link)
+	b := openTab(t, n.link())
 	b.shows("#log article:last-child p", "hello")
 	b.click("#log article:last-child .mention")
-	b.click("#composer button[type=submit], #send")
+	b.click("#composer .primary")
 	var got skein.Message
 	Eventually(t, "the mention", func() bool {
 		log := Must(ann.Latest(9))

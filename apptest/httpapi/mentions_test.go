@@ -15,7 +15,7 @@ func TestMentionsAreSentListedAndPushed(t *testing.T) {
 	p, key := NewKeptPair(t, gateway), skein.NewPushKey()
 	ann, bob, path := serve(t, p.Ann.Node), serve(t, p.Bob.Node), pathOf(p.Bob)
 	s, text := Must(key.Subscription(gateway+"/bob")), base64.RawURLEncoding.EncodeToString
-	bob.want(204, "SUBSCRIBE", fmt.Sprintf(`{"endpoint": %q, "p256dh": %q, "auth": %q, "mentions_only": true}`, s.Endpoint, text(s.PublicKey), text(s.Auth)))
+	bob.want(204, "PUT "+path+"/subscription", fmt.Sprintf(`{"endpoint": %q, "p256dh": %q, "auth": %q, "mentions_only": true}`, s.Endpoint, text(s.PublicKey), text(s.Auth)))
 
 	p.Ann.Keep("before")
 	id := ann.want(200, fmt.Sprintf("POST %s/messages?mentions=%v&mentions=%v", path, skein.Key{1}, p.Bob.Node.Key()), "@bob")["id"]

@@ -116,6 +116,7 @@ func (p *Pusher) handOnAlerts(now mono.Time, from, to *subscriber) {
 		return
 	}
 	to.mentionsSince, to.firstSerial = min(to.mentionsSince, from.mentionsSince), min(to.firstSerial, from.firstSerial)
+	to.continues = true
 	tag := mention.TagOf(p.channel.ID(), to.Device)
 	for _, m := range p.byTag[tag] {
 		if slices.ContainsFunc(m.alerts, func(a *alert) bool { return a.row == from && a.open() }) {

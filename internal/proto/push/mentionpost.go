@@ -16,6 +16,8 @@ type alerting struct {
 	mentionsSince int64
 	// firstSerial is the earliest that this keeper has seen of the subscription. A mention before that may or may not be owed.
 	firstSerial uint64
+	// continues is true if it has taken the place of another subscription to mentions. It is then owed what that one was.
+	continues bool
 	// alerts holds those that this keeper has taken on, and has yet to post.
 	alerts []*alert
 }
@@ -28,7 +30,7 @@ func (p *Pusher) queueAlert(now mono.Time, a *alert) {
 // awaitsKnown reports whether an alert's message may be history that the device had when it subscribed, and is still arriving.
 func (p *Pusher) awaitsKnown(now mono.Time, a *alert) bool {
 	k := &a.row.known
-	if !k.mayCover(a.id) {
+	if a.row.continues || !k.mayCover(a.id) {
 		return false
 	}
 	k.extend(now, p.channel.End())
@@ -38,7 +40,7 @@ func (p *Pusher) awaitsKnown(now mono.Time, a *alert) bool {
 // wasKnown reports whether the device had an alert's message when it subscribed.
 func (p *Pusher) wasKnown(a *alert) bool {
 	k := &a.row.known
-	if !k.mayCover(a.id) || !p.hasHeads(k.heads) {
+	if a.row.continues || !k.mayCover(a.id) || !p.hasHeads(k.heads) {
 		return false
 	}
 	return slices.Contains(k.heads, a.id) || addsNoMessage(append(slices.Clone(k.heads), a.id), []wire.ID{a.id}, p.channel.Get)
