@@ -90,3 +90,22 @@ func TestEveryMentionIsPushedThroughAKeepersDeath(t *testing.T) {
 		})
 	}
 }
+
+func TestASummaryListsAMentionThatWasWrittenOffline(t *testing.T) {
+	t.Parallel()
+	p := NewKeptPair(t, "")
+	cat := Join(t, p.Ann.Invite())
+	syncByKeepers(t, cat)
+	cat.Node.Sleep()
+	id := Must(cat.SendDraft(Context(t), skein.Draft{Mentions: []skein.Key{p.Bob.Node.Key()}})).ID
+	p.Ann.Mention("he has this one", p.Bob)
+	p.Ann.Keep(Numbered(1, 5)...)
+	syncByKeepers(t, p.Bob)
+	p.Bob.Node.Sleep()
+	cat.Node.Wake()
+	Check(cat.WaitKept(Context(t), id)) // it is lower than Bob's log
+	p.Ann.Keep(Numbered(1, 300)...)
+	if s := Must(p.Bob.Summary(Context(t))); !slices.Equal(s.Mentions, []skein.ID{id}) || s.MoreMentions {
+		t.Errorf("the summary lists %v, with more: %v, and should list %v", s.Mentions, s.MoreMentions, id)
+	}
+}

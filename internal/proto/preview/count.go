@@ -43,7 +43,7 @@ func Landmarks(log *store.Store, self wire.Key) []wire.ID {
 func (l *Log) countNew(member wire.Key, q *Request) (int, Mentions) {
 	estimate := l.entriesAbove(member, q)
 	if estimate > 2*ExactCount {
-		return estimate, l.mentionsAfter(member, l.Store.End().Index-uint64(estimate), q.Floor)
+		return estimate, l.mentionsAmong(member, q, estimate)
 	}
 	w := walk{log: l.Store, floor: q.Floor, had: map[wire.ID]bool{}, messages: map[wire.ID]*wire.Message{}}
 	w.add(q.Landmarks, true)
@@ -51,10 +51,7 @@ func (l *Log) countNew(member wire.Key, q *Request) (int, Mentions) {
 	count, mentions := 0, []wire.ID(nil)
 	for steps := 0; w.lacking > 0; steps++ {
 		if steps == maxWalked {
-			lacked := min(uint64(max(count, estimate)), l.Store.End().Index-l.Store.First().Index)
-			found := l.mentionsAfter(member, l.Store.End().Index-lacked, q.Floor)
-			found.Complete = false // those that the walk has not reached may lie anywhere
-			return max(count, estimate), found
+			return max(count, estimate), l.mentionsAmong(member, q, max(count, estimate))
 		}
 		if m := w.step(); m != nil && m.Author != member && l.shows(m) {
 			if count++; mention.Names(m, l.Channel, member) {

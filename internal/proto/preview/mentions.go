@@ -17,11 +17,13 @@ const (
 	MaxMentions = 32
 	// indexStep is how many entries are read at a time. A request waits for up to eagerSteps of those.
 	indexStep, eagerSteps = 256, 8
+	// reordering is by how many entries two logs of a channel are taken to differ in their order.
+	reordering = 512
 	// The index reaches back over at most maxIndexedEntries entries of the log, and holds about maxIndexedTags tags, which take 1 MB.
 	maxIndexedEntries, maxIndexedTags = 1 << 21, 1 << 16
 )
 
-// Mentions are the newest messages that mention a member and that its log lacks.
+// Mentions are the newest messages that mention a member and that its log may lack.
 type Mentions struct {
 	// IDs are oldest first.
 	IDs []wire.ID
@@ -100,9 +102,30 @@ func tagsIn(entries []store.Entry) (tags []indexedTag) {
 	return tags
 }
 
-// mentionsAfter returns a member's mentions among the entries that follow an index.
-func (l *Log) mentionsAfter(member wire.Key, after, floor uint64) Mentions {
-	x, end := &l.index, l.Store.End().Index
+// backlogStart returns an index that precedes what a member lacks, which is at least the last so many entries.
+//
+// A message that was written offline can be lower than the member's log, so the landmarks' places count too. And the member may have
+// read the same messages in another order, so it goes back further. The member drops the mentions that it has.
+func (l *Log) backlogStart(q *Request, lacked int) uint64 {
+	end := l.Store.End().Index
+	start := end - min(end, uint64(lacked))
+	for _, id := range q.Landmarks {
+		e, found := l.firstEntry(id)
+		if !found {
+			var err error
+			e, err = l.Store.Entry(id) // a message within a bundle
+			found = err == nil
+		}
+		if found {
+			start = min(start, e.Position.Index)
+		}
+	}
+	return max(start-min(start, reordering), l.Store.First().Index)
+}
+
+// mentionsAmong returns a member's mentions in a backlog of at least so many entries.
+func (l *Log) mentionsAmong(member wire.Key, q *Request, lacked int) Mentions {
+	x, after, end := &l.index, l.backlogStart(q, lacked), l.Store.End().Index
 	if !x.active || x.to > end {
 		*x = mentionIndex{active: true, from: end, to: end, wanted: end}
 	}
@@ -128,7 +151,7 @@ func (l *Log) mentionsAfter(member wire.Key, after, floor uint64) Mentions {
 		e, err := l.Store.EntryAt(t.index)
 		if read++; err != nil {
 			found.Complete = false
-		} else if !e.Repeat && e.Message.ID.Height >= floor && mention.Names(e.Message, l.Channel, member) && !l.hides(e.Message) {
+		} else if !e.Repeat && e.Message.ID.Height >= q.Floor && mention.Names(e.Message, l.Channel, member) && !l.hides(e.Message) {
 			found.IDs = append(found.IDs, e.Message.ID)
 		}
 	}

@@ -43,10 +43,11 @@ const (
 
 // inquiring is a keeper's asking about alerts.
 type inquiring struct {
-	// unasked holds the alerts to ask about at once. The others wait for their time: briefly if this keeper is about to push them.
-	unasked     []*alert
-	soon, later []appointment
-	inquiry     *inquiry
+	// unasked holds the alerts to ask about at once. The others wait for their time: briefly if this keeper is about to push them,
+	// and long if only a sibling's reminders are left.
+	unasked             []*alert
+	soon, later, rarely []appointment
+	inquiry             *inquiry
 }
 
 type appointment struct {
@@ -85,7 +86,7 @@ func (p *Pusher) tickInquiry(now mono.Time) {
 			p.decideAlert(now, a, q.best[i], q.answers > 0)
 		}
 	}
-	p.soon, p.later = p.callDue(now, p.soon), p.callDue(now, p.later)
+	p.soon, p.later, p.rarely = p.callDue(now, p.soon), p.callDue(now, p.later), p.callDue(now, p.rarely)
 	if own, _ := p.channel.Seat(); own >= 0 {
 		p.inquire(now, own)
 	}
@@ -178,9 +179,13 @@ func (p *Pusher) decideAlert(now mono.Time, a *alert, said progress, heard bool)
 	case heard && p.mayTakeOn(now, a):
 		p.queueAlert(now, a)
 	}
-	if _, acts := p.channel.Seat(); acts && a.state == alertWaiting && !a.kept && now.Sub(a.since) < keptWait {
+	switch _, acts := p.channel.Seat(); {
+	case a.state == alertSent: // its own reminders see to the rest
+	case said == posted:
+		p.rarely = append(p.rarely, appointment{a, now.Add(stepIn)})
+	case acts && a.state == alertWaiting && !a.kept && now.Sub(a.since) < keptWait:
 		p.soon = append(p.soon, appointment{a, now.Add(eagerly)})
-	} else {
+	default:
 		p.later = append(p.later, appointment{a, now.Add(calmly)})
 	}
 }

@@ -1,0 +1,61 @@
+# How does each mention get its push?
+
+A channel's push names its newest message and stands for all earlier ones. In the busiest channel that is 30 pushes a minute to each subscriber, and a message that
+is meant for her is almost never the one that is pushed. We wanted pushes for mentions only, with none lost behind a later message or in a keeper's failure.
+
+## The tag
+
+Keepers cannot read the text, so the names must be outside it. Messages already had optional extensions, which the last release signs, stores and relays unread. The choice was the tag. We compared these on paper.
+
+| Tag | Hides | Costs | Verdict |
+| --- | --- | --- | --- |
+| Salted for each message | Whether two messages mention the same member, from those who do not know her key | A hash for each subscriber and message: 6 million a second at 20,000 subscribers and 300 messages a second. No index is possible. | No. Keepers and members know the keys anyway. |
+| Keyed by the readers' secret, and handed to the keepers with each subscription and summary | Mentions of members who never subscribe or ask for a summary | A further field in both calls | No. Nearly every phone does one or the other, so the promise would be empty. |
+| **A hash of the channel and the key** | Nothing, from those who know the key | One lookup for each tag | Built. The threat model says what it reveals. |
+
+## The subscription
+
+It had to pass through keepers of the last release, which store and copy subscriptions, and through the phone's machinery for pauses, refusals and restores. A fragment on the endpoint does both with no change to either.
+An old keeper then pushes too much. The other choice was to mark the row as muted for old keepers. Then a fleet of old keepers would accept the subscription and never push, so we chose the louder failure.
+
+## Who pushes
+
+| Option | Verdict |
+| --- | --- |
+| Add mentions to the sweep, which knows how far the log is pushed | No. That mark is one place in the log, and an old sibling or a restart moves it past messages on the grounds that a later push stands for them. |
+| Store the open pushes, and copy them to the siblings | No. It takes a synced write for each mention, and a keeper with an old disk still needs another way. |
+| **Each keeper derives them from its own log, and closes one only on proof** | Built. The log and the table are replicated already, so a restart, a wipe and a failover are one case. |
+
+The price is that three keepers which restart together repeat the last hour's mentions. In the real run below the service took 476 posts for 253 mentions, with that restart and with reminders. A keeper that starts also reads an hour of the log, if the channel has a subscriber to mentions.
+
+Three details were not obvious.
+
+- **A renewal hides when a subscription began.** Apps subscribe at each start, and a row has only its last date. A restarted keeper that went by that date would excuse a mention whose push had been failing since before the renewal. So it assumes that the whole hour is owed, and drops a mention only if a sibling has seen the subscription begin after it.
+- **The service collapses pushes too.** All pushes of a channel had one `Topic`, so a service that held them for an offline phone kept only the last. A mention's topic now includes its ID.
+- **A message that the app has read is pushed all the same.** "Has read the log to its end" is no proof after a skip.
+
+## Summaries
+
+A count over a million messages needs an index. We did not build one on disk: it would need its own trimming, redaction and repair. The index is in memory, begins at the first summary of a long backlog, and grows backwards in steps. Until it has got there the summary says that its list is incomplete.
+The lists of short backlogs come from the walk that counts them, and are exact.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| Drawn seeds with mentions (simulated) | SEEDS |
+| Planted faults (simulated) | PLANTED |
+| Real processes: 100 messages a second, each keeper killed, one wiped, then all three killed while the service answers 503 | All 253 mentions waited at the mock service, and nothing else did |
+| Real processes: keepers of the last release upgraded in turn, beside an old phone | All 146 mentions were pushed |
+
+Seed 80 found a fault. A phone was reinstalled, got a mention from a member before the keepers had it, and subscribed anew. The keepers took the message for history that the device already had, although its earlier subscription was owed the push. A subscription that replaces another now inherits its debts whole.
+
+## VAPID
+
+| Option | Verdict |
+| --- | --- |
+| `webpush-go` 1.4.0 | We read it. It offers VAPID only inside its own send, which signs a new token for every push. Apple is said to refuse tokens that change too often. Its send would also have replaced our handling of 413 and our encryption, which phones need for decrypting anyway. |
+| **`golang-jwt`,** which that library signs with | Built. VAPID is one ES256 token with three claims. A keeper uses each for two hours. |
+
+The mocks verify tokens with the standard library in Go and with `cryptography` in Python, so they share no code with the signer. No real service was reached.
+Writing down the services' addresses showed one fault: Windows' endpoints end in a slash before the query, which the check of paths refused.
