@@ -77,11 +77,15 @@ func NewVAPID(private, contact string) (*VAPID, error) {
 	if err != nil {
 		return nil, err
 	}
-	u, err := url.Parse(contact)
-	if err != nil || !(u.Scheme == "mailto" && strings.Contains(u.Opaque, "@") || u.Scheme == "https" && u.Host != "") {
+	if !isContact(contact) {
 		return nil, errors.New("the VAPID contact is no URL like mailto:ops@example.org or https://example.org/")
 	}
 	return &VAPID{key: key, public: public, contact: contact, tokens: map[string]token{}}, nil
+}
+
+func isContact(text string) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "mailto" && strings.Contains(u.Opaque, "@") || u.Scheme == "https" && u.Host != "")
 }
 
 // header returns the Authorization header for the service at an origin.

@@ -117,9 +117,9 @@ func (f *keeperFleet) awaitMentions() error {
 		return nil
 	}
 	if f.restedAt == 0 {
-		f.restedAt = r.world.now
+		f.restedAt = r.now
 	}
-	if r.world.now.Sub(f.restedAt) < mentionPatience {
+	if r.now.Sub(f.restedAt) < mentionPatience {
 		return errors.New("mentions may yet be pushed")
 	}
 	return nil

@@ -13,13 +13,10 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-const (
-	// Max is how many members one message may mention. Readers ignore any further tags.
-	Max = 32
+// Max is how many members one message may mention. Readers ignore any further tags.
+const Max = 32
 
-	extension wire.ExtensionType = 2
-	tagSize                      = 8
-)
+const extension, tagSize = wire.ExtensionType(2), 8
 
 // Tag stands for one member in one channel. Whoever knows the member's key can compute it.
 type Tag uint64
