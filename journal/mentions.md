@@ -39,12 +39,17 @@ Three details were not obvious.
 A count over a million messages needs an index. We did not build one on disk: it would need its own trimming, redaction and repair. The index is in memory, begins at the first summary of a long backlog, and grows backwards in steps. Until it has got there the summary says that its list is incomplete.
 The lists of short backlogs come from the walk that counts them, and are exact.
 
+The cost is that a keeper's first list for a million messages was complete only after 11 s (real, one run, on two shared cores). Each summary meanwhile came within 0.2 s. Most of that time is the pause of 2 ms after each 256 messages, which leaves the keeper's engine to others.
+
+Our first version began the list at the first message that is higher than the member's log, as the estimate of `New` does. It missed a mention that was written offline, and called the list complete. We found that by reading, and a test then showed it.
+The list now begins 512 entries before the member's own heads, and the member drops what it has. That margin is a guess, and no proof.
+
 ## Checks
 
 | Check | Result |
 | --- | --- |
-| Drawn seeds with mentions (simulated) | SEEDS |
-| Planted faults (simulated) | PLANTED |
+| Drawn seeds with mentions (simulated) | 200 plain seeds, of which one failed (below). After its fix: 40 with owned channels, 16 with brief wakers and 30 with previews, all passed. In owned channels the judge checks only that nothing else is pushed. |
+| Planted faults (simulated) | Of 30 seeds, 26 caught pushes of other messages, and 4 caught a later mention replacing an earlier. None caught "no failover" or "no reading of the log at a start", presumably because each covers for the other. The scripted tests in `internal/proto/keeper` catch both. |
 | Real processes: 100 messages a second, each keeper killed, one wiped, then all three killed while the service answers 503 | All 253 mentions waited at the mock service, and nothing else did |
 | Real processes: keepers of the last release upgraded in turn, beside an old phone | All 146 mentions were pushed |
 

@@ -42,7 +42,18 @@ This breaks the rule that a member cites only what it holds, and three parts rel
 - To park the author's own message would have opened a gap, and started a search for what the feed was about to bring. It now stays in the outbox meanwhile.
 
 Of the first 100 timed answers, two took 2.1 and 2.3 s, while nine in ten took under 0.27 s. The project's tests were running on the same machine. We then logged every deposit of 268 further answers, from shorter backlogs, and none took over 0.35 s.
-So the cause is not known. The seats' wait of 2 s for a silent packer fits the figure, and so does a stalled disk.
+We later tried to repeat it, from a million behind and with every deposit logged (real, two cores).
+
+| Build and load | Answers | Median | p99 | Slowest |
+| --- | --- | --- | --- | --- |
+| With mentions, on otherwise idle cores | 200 | 250 ms | 259 ms | 384 ms |
+| The same, with compilers and simulations on those cores | 300 | 256 ms | 318 ms | 477 ms |
+| The same, at 300 new messages a second | 200 | 298 ms | 579 ms | 704 ms |
+| The same, at 20 a second, while the project's tests ran on the machine | 200 | 257 ms | 283 ms | 298 ms |
+| 0519240f, from the time of the first figure, beside other tests | 200 | 254 ms | 384 ms | 450 ms |
+
+None of these 1,100 took a second, so the cause is still not known, and we changed nothing. The seats' wait of 2 s for a silent packer is unlikely: at 20 messages a second the receipts come after one round trip, so nothing is packed. A stall of the machine or its disk would fit.
+Of the usual 250 ms, 95 ms are the round trip and the keepers' disks. The outbox then gives the log 150 ms to catch up before it confirms the message (`logGrace`).
 
 ## Where does a skip end?
 
