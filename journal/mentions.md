@@ -48,7 +48,7 @@ The list now begins 512 entries before the member's own heads, and the member dr
 
 | Check | Result |
 | --- | --- |
-| Drawn seeds with mentions (simulated) | 200 plain seeds, of which one failed (below). After its fix: 40 with owned channels, 16 with brief wakers and 30 with previews, all passed. In owned channels the judge checks only that nothing else is pushed. |
+| Drawn seeds with mentions (simulated) | 200 plain seeds, of which one failed (below). After its fix: 60 fresh plain ones, 40 with owned channels, 16 with brief wakers and 30 with previews, all passed. In owned channels the judge checks only that nothing else is pushed. |
 | Planted faults (simulated) | Of 30 seeds, 26 caught pushes of other messages, and 4 caught a later mention replacing an earlier. None caught "no failover" or "no reading of the log at a start", presumably because each covers for the other. The scripted tests in `internal/proto/keeper` catch both. |
 | Real processes: 100 messages a second, each keeper killed, one wiped, then all three killed while the service answers 503 | All 253 mentions waited at the mock service, and nothing else did |
 | Real processes: keepers of the last release upgraded in turn, beside an old phone | All 146 mentions were pushed |
