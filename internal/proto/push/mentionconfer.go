@@ -226,7 +226,8 @@ func (p *Pusher) progressOf(now mono.Time, id wire.ID, tag mention.Tag, unit fle
 		if len(entries) == 0 {
 			return notPushing, 0
 		}
-		return notPushing, p.ageOf(now, entries[0])
+		age := p.ageOf(now, entries[0])
+		return p.progressOfForgotten(now, entries[0], age, tag, unit), age
 	}
 	said := notPushing
 	if slices.ContainsFunc(p.listeners[tag], func(row *subscriber) bool {
@@ -240,6 +241,21 @@ func (p *Pusher) progressOf(now mono.Time, id wire.ID, tag mention.Tag, unit fle
 		}
 	}
 	return said, now.Sub(m.keptAt)
+}
+
+// progressOfForgotten speaks of an entry that is not in memory. Without it, a sibling that restarts in a busy channel would repeat
+// each push for which this keeper has had no room.
+func (p *Pusher) progressOfForgotten(now mono.Time, e Entry, age time.Duration, tag mention.Tag, unit fleet.Unit) progress {
+	for _, row := range p.listeners[tag] {
+		switch {
+		case row.Unit != unit || !row.listens():
+		case p.keptBefore(now, &mentionMessage{keptAt: now.Add(-age)}, row.mentionsSince):
+			return notOwed
+		case row.provenAfter < e.Index && e.Index <= p.scanned && !e.Repeat:
+			return finished
+		}
+	}
+	return notPushing
 }
 
 func (p *Pusher) progressWith(now mono.Time, a *alert) progress {

@@ -101,7 +101,7 @@ func (p *Pusher) listen(now mono.Time, row *subscriber, since int64) {
 		}
 	}
 	tag := mention.TagOf(p.channel.ID(), row.Device)
-	row.mentionsSince, row.firstSerial = since, row.Serial
+	row.mentionsSince, row.firstSerial, row.provenAfter = since, row.Serial, p.scanned
 	if !slices.Contains(p.listeners[tag], row) {
 		p.listeners[tag] = append(p.listeners[tag], row)
 	}
@@ -150,7 +150,7 @@ func (p *Pusher) keptBefore(now mono.Time, m *mentionMessage, millis int64) bool
 
 // scan reads the next part of the log.
 func (p *Pusher) scan(now mono.Time) {
-	p.forgetMentions(now)
+	p.forgetStale(now)
 	end := p.channel.End()
 	if p.scanned = min(p.scanned, end); p.scanned == end {
 		return
@@ -159,8 +159,9 @@ func (p *Pusher) scan(now mono.Time) {
 		p.tickBy(p.scanAt)
 		return
 	}
-	if p.remembered >= maxRemembered {
-		p.tickBy(now.Add(calmly))
+	if p.makeRoom(); p.remembered >= maxRemembered {
+		p.scanAt = now.Add(calmly)
+		p.tickBy(p.scanAt)
 		return
 	}
 	entries, err := p.channel.Entries(p.scanned, p.scanned+scanStep)
@@ -195,25 +196,50 @@ func (p *Pusher) remember(now mono.Time, e Entry) {
 	}
 }
 
-// forgetMentions drops the messages that are too old to push, and closed ones for which there is no room.
-func (p *Pusher) forgetMentions(now mono.Time) {
-	for len(p.recent) > 0 {
-		m := p.recent[0]
-		if now.Sub(m.keptAt) < stale && (p.remembered < maxRemembered || slices.ContainsFunc(m.alerts, (*alert).open)) {
-			return
-		}
-		for _, a := range m.alerts {
-			a.state = alertDropped
-		}
-		for _, tag := range m.tags {
+// forgetStale drops the messages that are too old to push.
+func (p *Pusher) forgetStale(now mono.Time) {
+	for ; len(p.recent) > 0 && now.Sub(p.recent[0].keptAt) >= stale; p.recent = p.recent[1:] {
+		for _, tag := range p.recent[0].tags {
 			if p.byTag[tag] = p.byTag[tag][1:]; len(p.byTag[tag]) == 0 {
 				delete(p.byTag, tag)
 			}
 		}
-		delete(p.byID, m.id)
+		p.forget(p.recent[0])
 		p.recent[0] = nil
-		p.recent, p.remembered = p.recent[1:], p.remembered-len(m.tags)-len(m.alerts)
 	}
+}
+
+// makeRoom drops the oldest messages that have no open alert, once the memory is full. It passes over the others, since one
+// endpoint that fails keeps its alerts open for an hour. It frees a quarter at a time, so that it seldom runs.
+func (p *Pusher) makeRoom() {
+	if p.remembered < maxRemembered {
+		return
+	}
+	all := p.recent
+	p.recent = nil
+	clear(p.byTag)
+	for _, m := range all {
+		if p.remembered > maxRemembered*3/4 && !slices.ContainsFunc(m.alerts, (*alert).open) {
+			p.forget(m)
+			continue
+		}
+		p.recent = append(p.recent, m)
+		for _, tag := range m.tags {
+			p.byTag[tag] = append(p.byTag[tag], m)
+		}
+	}
+}
+
+// forget drops a message that its caller takes out of recent and byTag.
+func (p *Pusher) forget(m *mentionMessage) {
+	for _, a := range m.alerts {
+		if a.state != alertDone {
+			a.row.provenAfter = max(a.row.provenAfter, m.index)
+		}
+		a.state = alertDropped
+	}
+	delete(p.byID, m.id)
+	p.remembered -= len(m.tags) + len(m.alerts)
 }
 
 // tickMentions does what is due.

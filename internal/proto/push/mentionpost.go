@@ -16,6 +16,8 @@ type alerting struct {
 	mentionsSince int64
 	// firstSerial is the earliest that this keeper has seen of the subscription. A mention before that may or may not be owed.
 	firstSerial uint64
+	// Each of its mentions after the index provenAfter that this keeper has read, and no longer remembers, has been pushed.
+	provenAfter uint64
 	// continues is true if it has taken the place of another subscription to mentions. It is then owed what that one was.
 	continues bool
 	// alerts holds those that this keeper has taken on, and has yet to post.

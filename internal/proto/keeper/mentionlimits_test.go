@@ -1,0 +1,51 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/mention"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/push"
+)
+
+// mentionCrowds sends more tags than a keeper remembers.
+func (w pushWorld) mentionCrowds() {
+	others := make([]wire.Key, mention.Max)
+	for i := range others {
+		others[i][0] = byte(i)
+	}
+	for i := range 4200 {
+		if must(w.ann.Submit(w.now, "", nil, others)); i%100 == 0 {
+			w.run(time.Second)
+		}
+	}
+}
+
+func TestAnEndpointThatFailsHoldsUpNoOtherMentionInABusyChannel(t *testing.T) {
+	w := newMentionWorld(t)
+	cat, cats := w.attached(1), push.Target{Endpoint: "cat"}.OnlyMentions().Endpoint
+	must(0, cat.subscribeToMentions("cat"))
+	cat.phone.Sleep(w.now)
+	w.outcomes[cats] = push.Later
+	waiting := must(w.ann.Submit(w.now, "", nil, []wire.Key{wire.KeyOf(cat.phone.key)})).ID
+	w.mentionCrowds()
+	id := w.mentionBob()
+	w.within(5*time.Second, "Bob's push", func() bool { return slices.Contains(w.taken[bobsMentions], id) })
+	clear(w.outcomes)
+	w.within(time.Minute, "Cat's push", func() bool { return slices.Contains(w.taken[cats], waiting) })
+}
+
+func TestAKeeperThatRestartsInABusyChannelPushesOnlyWhatIsOwed(t *testing.T) {
+	w := newMentionWorld(t)
+	pushed := w.mentionBob()
+	w.expectMentions(pushed)
+	w.outcomes[bobsMentions] = push.Later
+	owed := w.mentionBob()
+	w.mentionCrowds()
+	clear(w.taken)
+	w.seats[0].start()
+	clear(w.outcomes)
+	w.expectMentions(owed)
+}
