@@ -109,3 +109,18 @@ func TestASummaryListsAMentionThatWasWrittenOffline(t *testing.T) {
 		t.Errorf("the summary lists %v, with more: %v, and should list %v", s.Mentions, s.MoreMentions, id)
 	}
 }
+
+func TestMentionsThatTheLogHasDoNotFillASummary(t *testing.T) {
+	t.Parallel()
+	p := NewKeptPair(t, "")
+	for range skein.MaxSummaryMentions + 1 {
+		p.Ann.Mention("he has this one", p.Bob)
+	}
+	syncByKeepers(t, p.Bob)
+	p.Bob.Node.Sleep()
+	id := p.Ann.Mention("new", p.Bob)
+	p.Ann.Keep(Numbered(1, 300)...)
+	if s := Must(p.Bob.Summary(Context(t))); !slices.Equal(s.Mentions, []skein.ID{id}) || s.MoreMentions {
+		t.Errorf("the summary lists %v, with more: %v, and should list %v", s.Mentions, s.MoreMentions, id)
+	}
+}

@@ -2,9 +2,11 @@ package keeper_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/mention"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/push"
@@ -48,4 +50,20 @@ func TestAKeeperThatRestartsInABusyChannelPushesOnlyWhatIsOwed(t *testing.T) {
 	w.seats[0].start()
 	clear(w.outcomes)
 	w.expectMentions(owed)
+}
+
+func TestAWaitingMentionIsPushedAlthoughRetentionHasTrimmedIt(t *testing.T) {
+	w := newMentionWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 })
+	w.outcomes[bobsMentions] = push.Later
+	id := w.mentionBob()
+	for range 100 {
+		w.ann.keep(strings.Repeat("a", 10_000))
+	}
+	if w.run(time.Minute); w.seats[1].Channel(secret(1).Channel()).Start().Index == 0 {
+		t.Fatal("nothing is trimmed")
+	}
+	w.seats[0].Node = nil
+	clear(w.outcomes)
+	w.expectMentions(id)
 }

@@ -45,12 +45,11 @@ func (l *Log) countNew(member wire.Key, q *Request) (int, Mentions) {
 	if estimate > 2*ExactCount {
 		return estimate, l.mentionsAmong(member, q, estimate)
 	}
-	w := walk{log: l.Store, floor: q.Floor, had: map[wire.ID]bool{}, messages: map[wire.ID]*wire.Message{}}
-	w.add(q.Landmarks, true)
+	w := l.walkFrom(q.Landmarks, q.Floor)
 	w.add(l.Store.DurableHeads(), false)
 	count, mentions := 0, []wire.ID(nil)
-	for steps := 0; w.lacking > 0; steps++ {
-		if steps == maxWalked {
+	for w.lacking > 0 {
+		if w.steps == maxWalked {
 			return max(count, estimate), l.mentionsAmong(member, q, max(count, estimate))
 		}
 		if m := w.step(); m != nil && m.Author != member && l.shows(m) {
@@ -67,14 +66,19 @@ func (l *Log) shows(m *wire.Message) bool {
 	return err == nil && !e.Repeat && !l.hides(m)
 }
 
+// othersLandmarks leaves out the member's own messages. One of those may follow a preview, and so stand far above the rest of its log.
+func (l *Log) othersLandmarks(member wire.Key, q *Request) []wire.ID {
+	return slices.DeleteFunc(slices.Clone(q.Landmarks), func(id wire.ID) bool {
+		b := l.Store.Get(id)
+		return b != nil && b.Solo() && b.Publisher == member
+	})
+}
+
 // entriesAbove counts the entries from the first record that is higher than the member's log.
 func (l *Log) entriesAbove(member wire.Key, q *Request) int {
 	top := max(q.Floor, 1) - 1
-	for _, id := range q.Landmarks {
-		// The member's own message may follow a preview, and so stand far above the rest of its log.
-		if b := l.Store.Get(id); b == nil || !b.Solo() || b.Publisher != member {
-			top = max(top, id.Height)
-		}
+	for _, id := range l.othersLandmarks(member, q) {
+		top = max(top, id.Height)
 	}
 	for from, ended := l.Store.FirstAbove(top), false; !ended; {
 		var records []store.Stored
@@ -114,6 +118,22 @@ type walk struct {
 	lacking int
 	// messages holds those of the packed bundles that have been visited.
 	messages map[wire.ID]*wire.Message
+	steps    int
+}
+
+// walkFrom begins a walk at IDs that the member has.
+func (l *Log) walkFrom(had []wire.ID, floor uint64) *walk {
+	w := &walk{log: l.Store, floor: floor, had: map[wire.ID]bool{}, messages: map[wire.ID]*wire.Message{}}
+	w.add(had, true)
+	return w
+}
+
+// provesHad walks down to a message, and reports whether the member has it. It gives up after so many steps in all.
+func (w *walk) provesHad(id wire.ID, maxSteps int) bool {
+	for !w.had[id] && w.steps < maxSteps && len(w.queue) > 0 && w.queue[len(w.queue)-1].Height >= id.Height {
+		w.step()
+	}
+	return w.had[id]
 }
 
 func (w *walk) add(ids []wire.ID, had bool) {
@@ -134,6 +154,7 @@ func (w *walk) add(ids []wire.ID, had bool) {
 // step visits the highest ID. All that cites it has been visited, so it is known whether the member has it. If it is a
 // message that the member lacks, step returns that.
 func (w *walk) step() *wire.Message {
+	w.steps++
 	id := w.queue[len(w.queue)-1]
 	had, m := w.had[id], w.messages[id]
 	if w.queue = w.queue[:len(w.queue)-1]; !had {

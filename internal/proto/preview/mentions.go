@@ -136,7 +136,7 @@ func (l *Log) mentionsAmong(member wire.Key, q *Request, lacked int) Mentions {
 		}
 	}
 	found, own := Mentions{Complete: x.from <= after && x.to == end}, mention.TagOf(l.Channel, member)
-	read := 0
+	read, under := 0, l.walkFrom(l.othersLandmarks(member, q), q.Floor)
 	for _, t := range slices.Backward(x.tags) {
 		if t.index <= after {
 			break
@@ -144,11 +144,14 @@ func (l *Log) mentionsAmong(member wire.Key, q *Request, lacked int) Mentions {
 		if t.tag != own {
 			continue
 		}
+		e, err := l.Store.EntryAt(t.index)
+		if err == nil && under.provesHad(e.Message.ID, 3*reordering) {
+			continue // it must not take the place of one that the member lacks
+		}
 		if len(found.IDs) == MaxMentions || read == 4*MaxMentions {
 			found.Complete = false
 			break
 		}
-		e, err := l.Store.EntryAt(t.index)
 		if read++; err != nil {
 			found.Complete = false
 		} else if !e.Repeat && e.Message.ID.Height >= q.Floor && mention.Names(e.Message, l.Channel, member) && !l.hides(e.Message) {
