@@ -64,3 +64,25 @@ Seed 80 found a fault. A phone was reinstalled, got a mention from a member befo
 
 The mocks verify tokens with the standard library in Go and with `cryptography` in Python, so they share no code with the signer. No real service was reached.
 Writing down the services' addresses showed one fault: Windows' endpoints end in a slash before the query, which the check of paths refused.
+
+## An independent check
+
+A model that had not written the feature listed the promises of the manual before it read the code, and then compared records of real processes with them. All services were mocks on loopback, and the machine was busy.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| Each kept mention gets its own push through failures, and nothing else is pushed | Real keepers, killed, wiped and frozen in turn. 121 subscribers through `mobile`, some restarting, and an author through Go. One service on HTTPS refused a tenth of the posts, and another hung. | In three runs all 10,557 pushes that were owed came, and no other. From kept to pushed, p99 was 1.1-1.7 s, and the slowest 3.7 s. |
+| A waiting mention heeds redactions, bans, pauses, leaving, a new endpoint, a restore and a second device | `mentions_meet_other_features.py`, through HTTP at 15% loss | Held in both runs |
+| A keeper posts only under the listed URLs | Unlisted hosts and paths, `..`, and a redirect, in both of those | The unlisted mock got no request |
+| Another keeper pushes within about 10 s | Simulated, with the gateway out of reach of the first keeper, or of the first two | 8 s; 20 s |
+| Keepers of the last release | `mentions_beside_old_nodes.py` | Held, with 138 mentions |
+| Messages without mentions cost what they did | Real, 1,500 messages, three runs of each build in turn | Keepers took 2.1-2.3 s of CPU before, 1.8-2.5 s after, and 2.0-2.3 s with a subscriber to mentions. A reader got 518-533 KB before, and 518-536 KB after. So a change of under about 15% in CPU would not have shown. |
+
+It found three faults. Each has a test that failed before its fix.
+
+- **One failing endpoint stopped all mentions of a busy channel.** A keeper remembers 131,072 tags and alerts, and made room only at the oldest end. An open alert there blocked that for an hour, and the keeper stopped reading its log. It now passes over open alerts.
+- **A keeper that restarted in such a channel repeated what its siblings had forgotten:** 98,310 posts in a simulated run. A sibling now knows from which index on all that it has forgotten was pushed. The same run makes 6 posts, all for one new mention.
+- **Mentions that a member already had filled its summary.** The 512 entries behind its heads counted towards the 32, so a summary could list none and say for ever that there were more. The keeper now walks down from the member's heads, and leaves out what lies under them.
+
+One failure is not fully explained. `mentions_outlive_keepers.py` once found a wrong list in the first summary after the keepers' restart, and printed no details. Ten further runs did not show it, nor did 143 summaries taken right after a push.
+The likely cause is the case itself: it asks only once, and a keeper's first list covers only 2,048 entries. That run had the longest log, and with fewer mentions the case fails in the same way, with `MoreMentions` set. We left the check as it is, and it now prints the list.

@@ -86,7 +86,9 @@ class Mentions(Record):
         until(lambda: all(len(self.service.waiting[d.path]) >= len(self.owed[p]) + (not only_mentions) for p, d in self.devices.items()), 40, 0.5)
         for phone, device in self.devices.items():
             summary = phone.ok("GET", "/v1/summaries")["summaries"][0]
-            self.expect(summary.get("mentions") == self.owed[phone][-32:], f"the summary of phone {phone.n} has the wrong mentions")
+            ages = [self.owed[phone][::-1].index(id) if id in self.owed[phone] else id for id in summary.get("mentions", [])]
+            self.expect(summary.get("mentions") == self.owed[phone][-32:],
+                        f"the summary of phone {phone.n} has the wrong mentions: counted from the newest {ages}, with more: {summary.get('more_mentions')}")
             pushed = {phone.ok("POST", "/v1/push", device.decrypt(body))["id"] for body in list(self.service.waiting[device.path].values())}
             self.expect(pushed >= set(self.owed[phone]), f"phone {phone.n} lacks the pushes of {len(set(self.owed[phone]) - pushed)} mentions")
             self.expect(not only_mentions or pushed <= set(self.owed[phone]), f"phone {phone.n} was pushed other messages")
