@@ -101,6 +101,7 @@ func (c *Channel) showPage(page *preview.Reply, done func(*preview.Reply, error)
 	preview.SortCausally(page.Entries)
 	page.Mentions.IDs = slices.DeleteFunc(page.Mentions.IDs, c.store.Had)
 	noted, wait := c.seen.Note(page)
+	spared := c.spareFromSkip(page)
 	stored := func(err error) {
 		if c.left {
 			err = ErrLeft
@@ -111,7 +112,7 @@ func (c *Channel) showPage(page *preview.Reply, done func(*preview.Reply, error)
 		}
 		done(page, nil)
 	}
-	if !wait {
+	if !wait && !spared {
 		stored(nil)
 		return
 	}
