@@ -10,6 +10,8 @@ import (
 // Losing it only costs time.
 type Waits struct {
 	Gaps []GapWait `json:"gaps,omitempty"`
+	// CountedAt is when Gaps were counted, in Unix milliseconds, or zero. The next run measures its break from it.
+	CountedAt int64 `json:"counted_at,omitempty"`
 	// InVain is how long it has searched for trimmed history, whichever the IDs were, since it last got past a gap.
 	InVain time.Duration `json:"in_vain,omitempty"`
 	// InVainFor is the last of those IDs.

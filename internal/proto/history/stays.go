@@ -60,6 +60,19 @@ func (h *History) credit(g *gap, step time.Duration) time.Duration {
 	return step + s.owed[g.id]
 }
 
+// lastBreak returns the time since the waits were last counted. No stay is made up by more, so a search never counts time that has not passed.
+// A start measures it by the wall clock. If that has not moved on, or the last run has left no time, it takes leastStay, so that the search still ends.
+func (h *History) lastBreak(now mono.Time) time.Duration {
+	if h.countedAt != 0 {
+		return now.Sub(h.countedAt)
+	}
+	away := h.member.Wall().Sub(time.UnixMilli(h.stored.CountedAt))
+	if h.stored.CountedAt == 0 || away <= 0 {
+		return leastStay
+	}
+	return away
+}
+
 // Seek takes, in ascending order, all that a visit waits for and the keepers cannot send.
 func (h *History) Seek(now mono.Time, denied []wire.ID) {
 	if h.visits = true; slices.Equal(denied, h.denied) {
@@ -133,7 +146,7 @@ func (h *History) Thawed(now mono.Time) {
 // hasten shortens the searches that have served their wait, until one has ended in this stay.
 func (h *History) hasten(now mono.Time) {
 	if h.stay.since == 0 {
-		h.stay.since, h.stay.after, h.stay.owed = now, now.Sub(h.countedAt), map[wire.ID]time.Duration{}
+		h.stay.since, h.stay.after, h.stay.owed = now, h.lastBreak(now), map[wire.ID]time.Duration{}
 	}
 	if now.Sub(h.stay.since) > 2*crossing { // this stay is long enough
 		h.stay.ended, h.stay.after, h.cutOff = true, 0, 0

@@ -169,6 +169,9 @@ func (h *History) storeWaits(now mono.Time) {
 		return
 	}
 	if len(next.Gaps) > 0 || len(h.earlier) == 0 {
+		if len(next.Gaps) > 0 && len(h.denied) > 0 { // only those get credit for a break
+			next.CountedAt = h.member.Wall().UnixMilli()
+		}
 		h.stored, h.storedAt, h.Waits = next, now, &next
 	}
 }
