@@ -191,7 +191,9 @@ func TestSkippingKeepsTheLogTheOutboxAndWhatWasPreviewed(t *testing.T) {
 	p.Bob.Say("unsent")
 	// The long messages put the early ones beyond the part that a skip reaches back over.
 	long := strings.Repeat("x", skein.MaxPayload)
-	p.Ann.Keep(slices.Concat(Numbered(4, 10), slices.Repeat([]string{long}, 10), Numbered(11, 200))...)
+	p.Ann.Keep(slices.Concat(Numbered(4, 10), slices.Repeat([]string{long}, 10), Numbered(11, 100))...)
+	// A skip keeps a bundle whole. On a slow machine one bundle could hold m11 to m200, so the later ones wait until those are packed.
+	p.Ann.Keep(Numbered(101, 200)...)
 	old := Must(p.Bob.Preview().After(ctx, skein.Position{}, 6))[5]
 	wantPage(t, "the newest", Must(p.Bob.Preview().Latest(ctx, 80)), Numbered(121, 200)...)
 	Check(p.Bob.SkipToNow(ctx))
@@ -207,7 +209,8 @@ func TestSkippingKeepsTheLogTheOutboxAndWhatWasPreviewed(t *testing.T) {
 			t.Fatalf("%s is at %d of %.9q, or has the wrong mark", text, at, texts)
 		}
 	}
-	if s := p.Bob.Status(); slices.Contains(texts, long) || slices.Contains(texts, "m50") || len(s.Gaps) == 0 || len(s.Missing) > 0 {
+	skipped := append(Numbered(11, 100), long)
+	if s := p.Bob.Status(); slices.ContainsFunc(texts, func(text string) bool { return slices.Contains(skipped, text) }) || len(s.Gaps) == 0 || len(s.Missing) > 0 {
 		t.Errorf("the log has %.9q, and the status is %+v", texts, s)
 	}
 	p.Ann.Keep("news")
