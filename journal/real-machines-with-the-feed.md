@@ -135,3 +135,37 @@ The run does not say what each change gained by itself. The files of those chang
 The busy one needs most of the fleet as mirrors. And each keeper has 29 siblings, not three.
 
 It takes 224 machines of 8 cores for the phones, as densely as in the seventh, and 30 keepers of 700 Mbit/s, which have the scenario's 21 Gbit/s together. The build is that of run 4, and seven times as many machines fail.
+
+## The whole, at e4707088: it did not hold
+
+**Of 1,924.7 million pairs, 375.4 million had not arrived at the deadline.** 369.6 million were in the busy channel, where 11,351 of the 20,000 members were still behind. The other 5.7 million were in 408 other channels.
+No app got a message twice, none was reported missing or given up, no send was refused, and every message was confirmed. No node crashed. [The table](where-the-time-goes.md#the-whole) says where the time went.
+
+**Order, false confirmations, false syncs and pushes were not checked,** because the lab's judge never ran. Three slices [hung as they stopped their phones](bugs/join-waits-for-a-broken-disk.md), and the judge waited for them in silence.
+We took that for slow judging and waited six minutes, which cost 190 core-hours. The figures here come from a smaller tally, which we wrote in the minutes that were left. It read every phone's record. For each member of each channel
+it counted the messages and summed the squares of their numbers, and we compared those among the members. Its waits run from when a message was due. They leave out replies, sleepers, pairs that never arrived,
+and pairs with a fault at either end, so they are not the judge's waits.
+
+The build had one further commit, which only draws the lab's schedule faster. Seven machines lost power at 77 s, seven were paused at 167 s for 7 s, and fourteen were cut off at 267 s for 15 s.
+The cluster took 170 s to start, and the run took 810 core-hours in all. Without the wait it would have taken about 570.
+
+| | The seventh | The whole | Target |
+| --- | --- | --- | --- |
+| Pairs that had not arrived | 0 | **375,357,592** | 0 |
+| Busy channel: wait, p50 / p99, ms | 208 / 1,278 | 279 / **4,871** | p99 of 400 |
+| Smallest channels: the same | 88 / 764 | 181 / **3,158** | p99 of 600 |
+| A typical join, s | 1.2 | 13 | |
+| CPU time that the hosts took from the phones' machines, % | 10 to 12 | 16 to 27 | |
+
+**Our wrong guess was that a seventh stands for the whole.** `--scale` shrinks the busy channel to 2,857 members and keeps its rate. So its sleepers write seven times as often, are awake most of the time, and never fall far behind.
+With perfect supply the whole's sleepers lack about 120 GB when the sending ends, by a Monte Carlo model of their wakes. That is 29 times the seventh's 4.1 GB. The seventh also had one mirror, where the whole needs 27.
+
+Four things failed.
+
+1. **Mirrors could not serve the sleepers that were furthest behind.** Each keeper mirrored 32 channels and divided its memory equally among them. So its window of the busy channel held about 17 MB of a log of 23,
+   and every sleeper that was over 215 s behind was left to the three seats. Two keepers that had restarted had no place left for the busy channel at all.
+2. **Phones served each other too little.** A machine's phones uploaded 10 to 30 Mbit/s, against 52 in the seventh. About 170 GB were owed when the sending ended. We have not found why.
+3. **The last wake jammed for all its 180 s.** [Keepers stopped hearing their siblings](siblings-fall-silent.md), and sent 170 Mbit/s each at as many packets as before. Phones linked, and filled their machines.
+4. **Joins were slow, and 9,810 phones never finished theirs.** Keepers made 1,200 to 2,600 full handshakes a second for 100 s, which is about three times what the phones needed.
+
+Before the next run of the whole, rehearse the busy channel at its full size with the whole fleet, through five minutes and the last wake. Make `confer` say whom it waits for.

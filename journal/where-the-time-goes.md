@@ -13,12 +13,54 @@ The scenario sets part of each phase's length: phones start over 30 s, send for 
 | Sending | 300 s, and one wait | The keepers' lines cannot carry the busy channel's wakes alone, so phones' uplinks count too. Those have room. |
 | Waking | 30 s, and the longest backlog. A sleeper of the busy channel that never woke lacks 23 MB, which takes 7 s at 30 Mbit/s and 15% loss. | The sleepers of a seventh lack 4.1 GB. Four keepers send 595 Mbit/s each, of which 15% is lost, so that takes 16 s. |
 
-So the limits are about **30.5 s, 300 s and 37 s.** They are the same for the whole, which has seven times the phones, keepers and machines.
+So the limits of a seventh are about **30.5 s, 300 s and 37 s.** The whole has seven times the phones, keepers and machines, and the same first two limits. But its sleepers lack about 120 GB at the end, by a model of their wakes,
+since each of the busy channel's members writes and wakes a seventh as often. Thirty keepers need **63 s** to send that. The phones' own uplinks could shorten it, and we have not counted on them.
 
 The limit for one message is two trips over a phone's line and two over a keeper's, with a sync at the author, the keeper and the reader. That is about 70 ms at the median.
 
 The shares of the cores come from the kernel's counts. "Computing", "sending" and "disk" divide the lab's own process by its CPU profile, which was taken on two of the phones' machines and on all keepers'.
 The machines' network is a tunnel on their own cores, and we count all CPU time outside the lab's process as sending. Switching between threads counts as computing. "Stolen" is the time that a machine's host gave to other tenants.
+
+## The whole
+
+400,000 phones ran on 224 machines of 8 cores, and 30 keepers on machines of 6. The build was e4707088. **The run did not hold,** and its waits come from [a tally in place of the judge](real-machines-with-the-feed.md#the-whole-at-e4707088-it-did-not-hold).
+
+| | Joining | Sending | Waking |
+| --- | --- | --- | --- |
+| It took, s | Over 600: 9,810 phones never finished | Over 480: some awake phones were still catching up | Over 180: 375 million pairs were missing |
+| The limit, s | 30.5 | 300 | 63 |
+| Half / 90% / all of the machines had finished, s | 77 / 101 / not all. The first two leave out the phones that never finished. | 459 / 476 / not all | None had finished by 180 |
+| One request, typical / slowest 1% | A join: 13 / 117 s | A message of the busy channel: 279 / 4,871 ms | A wake, to its last delivery before the deadline: 15 / 162 s |
+| Phones' machines: computing / sending / disk / stolen / idle, % | 22 / 15 / 13 / 27 / 24 | 20 / 10 / 17 / 20 / 33 | 33 / 23 / 14 / 16 / 14 |
+| Keepers' machines: the same | 25 / 33 / 3 / 17 / 22 | 15 / 27 / 1 / 17 / 40 | 28 / 41 / 1 / 12 / 18 |
+| A keeper sent, Mbit/s of 595 | 37 | 444 | 172 |
+| What they waited for | Keepers' handshakes: a keeper turned away up to 18,000 packets a second | Bytes: the keepers' lines were three quarters used, and the phones' uplinks hardly at all | Keepers that no longer heard their siblings, and mirrors that lacked the oldest messages |
+| Why the last were last | Slower machines. The last three lost 46 to 56% of their CPU time to their hosts, and their packets waited 0.6 to 1.4 s on average. | They were caught in the jam of the last phase. | All were waiting for the keepers. |
+
+The sending phase's shares cover its first 300 s. Its 90% mark lies deep in the next phase, whose jam would hide them.
+
+**What stands in the way.** The whole is over three times its limit in joining, and more than that in waking.
+
+- In the sending phase the machines waited, with a third of their time idle. Supply was short although phones had uplink to spare. That is a matter of coordination.
+- In the last phase the machines were busy, but with the wrong work. A keeper sent 67,000 packets a second of 320 bytes on average, where its line could have carried 65,000 full ones. So the cure is again coordination, and not cheaper packets.
+- The hosts took a fifth of all CPU time, and over half from the worst machines. Those machines set the p99 of the first 25 s, which was 30 to 42 s. No change to Skein removes that, but a phone that needs less CPU would feel it less.
+
+## After the first changes: a seventh
+
+Run 4 had the build of the whole, and the machines of run 3. It kept every promise.
+
+| | Joining | Sending | Waking |
+| --- | --- | --- | --- |
+| It took, s | 56 | 328 | 36 |
+| The limit, s | 30.5 | 300 | 37. It is a bound for a sleeper that woke last and lacked everything, and this run had none. |
+| Half / 90% / all of the machines had finished, s | 41 / 41 / 56 | 328 / 328 / 328 | 31 / 32 / 36 |
+| One request, typical / slowest 1% | A join: 1.2 / 14 s | A message of the busy channel: 208 / 1,278 ms | A wake: 0.24 / 8.7 s |
+| Phones' machines: computing / sending / disk / stolen / idle, % | 18 / 15 / 18 / 10 / 39 | 21 / 18 / 15 / 12 / 34 | 20 / 13 / 11 / 10 / 46 |
+| Keepers' machines: the same | 23 / 28 / 5 / 4 / 40 | 15 / 26 / 1 / 9 / 49 | 23 / 28 / 1 / 5 / 43 |
+| A keeper sent, Mbit/s of 595 | 32 | 524 | 384 |
+| Why the last were last | A slower machine, which lost 35% of its time to its host and waited 28% for its disk. The others waited for the 10 s that a channel's first members take to call it synced. | A few messages reached their channel 28 s after the load, on all machines alike. Probably their author came back only then. | More work: the last phone woke at 30 s and lacked 24,000 messages. |
+
+Each phase is within twice its limit. A single message is not: its median is three times the limit of 70 ms. Probably the keepers' lines were too full for them to send bundles often.
 
 ## Before the changes: a seventh
 
