@@ -142,12 +142,12 @@ It takes 224 machines of 8 cores for the phones, as densely as in the seventh, a
 No app got a message twice, none was reported missing or given up, no send was refused, and every message was confirmed. No node crashed. [The table](where-the-time-goes.md#the-whole) says where the time went.
 
 **Order, false confirmations, false syncs and pushes were not checked,** because the lab's judge never ran. Three slices [hung as they stopped their phones](bugs/join-waits-for-a-broken-disk.md), and the judge waited for them in silence.
-We took that for slow judging and waited six minutes, which cost 190 core-hours. The figures here come from a smaller tally, which we wrote in the minutes that were left. It read every phone's record. For each member of each channel
+We took that for slow judging and waited six minutes, which cost about 200 core-hours. The figures here come from a smaller tally, which we wrote in the minutes that were left. It read every phone's record. For each member of each channel
 it counted the messages and summed the squares of their numbers, and we compared those among the members. Its waits run from when a message was due. They leave out replies, sleepers, pairs that never arrived,
 and pairs with a fault at either end, so they are not the judge's waits.
 
 The build had one further commit, which only draws the lab's schedule faster. Seven machines lost power at 77 s, seven were paused at 167 s for 7 s, and fourteen were cut off at 267 s for 15 s.
-The cluster took 170 s to start, and the run took 810 core-hours in all. Without the wait it would have taken about 570.
+The cluster took 170 s to start, and the run took 810 core-hours in all. Without the wait and the tally it would have taken about 540.
 
 | | The seventh | The whole | Target |
 | --- | --- | --- | --- |
@@ -166,6 +166,11 @@ Four things failed.
    and every sleeper that was over 215 s behind was left to the three seats. Two keepers that had restarted had no place left for the busy channel at all.
 2. **Phones served each other too little.** A machine's phones uploaded 10 to 30 Mbit/s, against 52 in the seventh. About 170 GB were owed when the sending ended. We have not found why.
 3. **The last wake jammed for all its 180 s.** [Keepers stopped hearing their siblings](siblings-fall-silent.md), and sent 170 Mbit/s each at as many packets as before. Phones linked, and filled their machines.
-4. **Joins were slow, and 9,810 phones never finished theirs.** Keepers made 1,200 to 2,600 full handshakes a second for 100 s, which is about three times what the phones needed.
+4. **Joins were slow, and 9,810 phones never finished theirs.** The two keepers that we looked at made 1,200 to 2,600 handshakes a second for 100 s, most of them full ones. That is about three times what the phones needed.
 
 Before the next run of the whole, rehearse the busy channel at its full size with the whole fleet, through five minutes and the last wake. Make `confer` say whom it waits for.
+
+## The question for run 5
+
+The whole cannot be paid for twice, so the next one needs a rehearsal that fails where it would. **Does a seventh whose sleepers fall as far behind as the whole's show the same jam, with the fixes that followed that run?**
+Its busy channel has a seventh of the messages, each seven times as long. So a member writes and wakes as often as in the whole, and lacks as many bytes. It needs the 36 machines of run 4, since the jam took 13,000 phones on each keeper.
