@@ -25,13 +25,20 @@ const (
 	maxRedacted = 4096
 )
 
-func appendInvitation(link wire.Secret) []byte {
-	return append([]byte{seat.KindMirror, kindInvitation}, link[:]...)
+type invitation struct {
+	link wire.Secret
+	// heavy is true if the channel's readers take much at present, and have not only reserved it.
+	heavy bool
 }
 
-func readInvitation(r *wire.Reader) (link wire.Secret) {
-	r.Fill(link[:])
-	return link
+func (q invitation) append() []byte {
+	return append(append([]byte{seat.KindMirror, kindInvitation}, q.link[:]...), flag(q.heavy))
+}
+
+func readInvitation(r *wire.Reader) (q invitation) {
+	r.Fill(q.link[:])
+	q.heavy = r.Len() > 0 && r.Byte() == 1
+	return q
 }
 
 // load is what a keeper sends, in bytes a second.

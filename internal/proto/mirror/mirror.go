@@ -15,8 +15,9 @@ import (
 // This file has a mirror's dealings with the channel's seats.
 
 const (
-	// A keeper mirrors up to maxMirrors channels. Each window has up to windowBytes, and all together up to allWindowsBytes.
-	maxMirrors                         = 32
+	// A keeper mirrors up to maxMirrors channels, and heavyMirrors more that are much read, since quiet ones may take all the first places.
+	maxMirrors, heavyMirrors = 32, 8
+	// Each window has up to windowBytes, and all together up to allWindowsBytes.
 	windowBytes, allWindowsBytes int64 = 128 << 20, 512 << 20
 	// A keeper whose load is over busyLoad of its budget declines to mirror a further channel.
 	busyLoad = 0.7
@@ -83,19 +84,19 @@ type moderation struct {
 }
 
 // accept answers an invitation.
-func (s *Service) accept(now mono.Time, from wire.Key, link wire.Secret, wellFormed bool) bool {
-	channel, egress := link.Channel(), s.config.Egress
-	if !wellFormed || s.seatOf(channel, from) < 0 || !s.mayMirror(channel) {
+func (s *Service) accept(now mono.Time, from wire.Key, q invitation) bool {
+	channel, egress := q.link.Channel(), s.config.Egress
+	if s.seatOf(channel, from) < 0 || !s.mayMirror(channel) {
 		return false
 	}
 	if m := s.mirrorOf(channel); m != nil {
 		m.wantedAt = now
 		return true
 	}
-	if len(s.mirrors) == maxMirrors || egress.Load(now) > busyLoad*egress.Rate {
+	if len(s.mirrors) >= maxMirrors+heavyMirrors*int(flag(q.heavy)) || egress.Load(now) > busyLoad*egress.Rate {
 		return false
 	}
-	m := &mirror{service: s, channel: channel, link: link, source: -1, due: now, wantedAt: now, vouchedAt: mono.LongAgo}
+	m := &mirror{service: s, channel: channel, link: q.link, source: -1, due: now, wantedAt: now, vouchedAt: mono.LongAgo}
 	for i, keeper := range s.config.List().Seats(channel) {
 		m.seats[i] = contact{Keeper: keeper, heardAt: mono.LongAgo}
 	}

@@ -163,12 +163,13 @@ func (r *roster) review(now mono.Time) bool {
 	}
 	r.peak, r.peakAt = max(demand, r.peak*math.Exp(-float64(now.Sub(r.peakAt))/float64(peakMemory))), now
 	supply := r.keepNeeded(seats)
-	reserve := 0.0
+	reserve, reads := 0.0, origin.Reads()
+	heavy := reads != nil && own.channel-reads.Reserve() > leastShare*own.budget
 	for _, k := range r.order {
 		switch {
 		case r.posts[k.Key] != nil || now < r.resting[k.Key]:
 		case demand > addAbove*supply && (own.channel > leastShare*own.budget || len(r.posts) > 0):
-			r.invite(now, k, origin.Link(), own.budget)
+			r.invite(now, k, invitation{origin.Link(), heavy}, own.budget)
 			supply += own.budget
 		default:
 			reserve += own.budget
@@ -176,7 +177,6 @@ func (r *roster) review(now mono.Time) bool {
 	}
 	share := following / (supply + reserve)
 	r.share += (share - r.share) / shareReviews
-	reads := origin.Reads()
 	if r.brisk && reads != nil && reads.Busy() { // longer gaps would make room
 		share /= briskCost
 	}
@@ -225,10 +225,10 @@ func (r *roster) dismiss(now mono.Time, key wire.Key) {
 }
 
 // invite counts on a keeper to have that budget, until it has reported.
-func (r *roster) invite(now mono.Time, keeper fleet.Keeper, link wire.Secret, budget float64) {
+func (r *roster) invite(now mono.Time, keeper fleet.Keeper, q invitation, budget float64) {
 	p := &post{heardAt: now, wanted: true, load: load{budget: budget}}
 	r.posts[keeper.Key] = p
-	p.invitation = r.service.call(now, keeper, appendInvitation(link), func(now mono.Time, answer []byte) {
+	p.invitation = r.service.call(now, keeper, q.append(), func(now mono.Time, answer []byte) {
 		if p.heardAt = now; len(answer) == 0 || answer[0] != 1 {
 			r.dismiss(now, keeper.Key)
 		}

@@ -109,8 +109,27 @@ func (s *Service) Tick(now mono.Time) {
 			s.rostersAt = min(s.rostersAt, r.reviewAt)
 		}
 	}
-	limit := min(windowBytes, allWindowsBytes/int64(max(1, len(s.mirrors))))
+	limit := s.windowLimit()
 	s.mirrors = slices.DeleteFunc(s.mirrors, func(m *mirror) bool { return m.deadline() <= now && !m.tick(now, limit) })
+}
+
+// windowLimit returns the most bytes that one window may hold. The longest windows share what the others leave of allWindowsBytes.
+// Most mirrored channels are quiet, and a reader that is further behind than a window has only the seats and helpers.
+func (s *Service) windowLimit() int64 {
+	sizes := make([]int64, 0, maxMirrors+heavyMirrors)
+	for _, m := range s.mirrors {
+		sizes = append(sizes, m.window.BytesFrom(0))
+	}
+	slices.Sort(sizes)
+	left := allWindowsBytes
+	for i, size := range sizes {
+		share := left / int64(len(sizes)-i)
+		if size > share {
+			return min(share, windowBytes)
+		}
+		left -= size
+	}
+	return windowBytes
 }
 
 // ServeKeeper answers another keeper's call, whose first byte it ignores.
@@ -118,7 +137,8 @@ func (s *Service) ServeKeeper(now mono.Time, request session.Request) {
 	r := wire.NewReader(request.Body[1:])
 	switch kind := r.Byte(); kind {
 	case kindInvitation:
-		request.Answer([]byte{flag(s.accept(now, request.From(), readInvitation(&r), r.Err() == nil))})
+		q := readInvitation(&r)
+		request.Answer([]byte{flag(r.Err() == nil && s.accept(now, request.From(), q))})
 	case kindReport:
 		request.Answer(s.takeReport(now, request.From(), readReport(&r), r.Err() == nil).append())
 	default:
