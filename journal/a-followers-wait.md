@@ -72,9 +72,38 @@ The first 2 s had a p99 of 1.3 and 0.8 s, all of it at the 600 members that the 
 | Stripes from the three keepers | They would save the hop to a mirror, which is 16 ms. But three keepers can send stripes to 2,000 phones, and 4,400 are awake. Their trial gave 211 ms in an ordinary second with 2,000 phones, where followers now have 175 to 190. Not built again. |
 | Parity across bundles | By arithmetic, two parities for each bundle in place of four would save 28% of a follower's bytes. But 3 to 6% of bundles would then wait for the next. It trades wait for egress, so it was not built. |
 | The last seat follows the second as soon as the packer is overdue ([the patch](patches/last-seat-follows-second.patch)) | 311, 275, 301 and 295 ms without it, and 318, 276, 289 and 294 with it, on four seeds |
+| Backlogs keep a quarter of the budget while the fleet has no room ([the patch](patches/backlogs-keep-a-quarter.patch)) | 60 s of `peak-asleep-three.toml` went from 1,014 to 604 ms, but the seventh from 355 to 444, with seconds of over 1 s when the room ended. It is worth another try with a gentler change-over. |
 | Gaps of 40 ms for as long as the fleet has room | Short gaps raise a follower's cost by a third, which ended the room, and so the short gaps, several times a second. They now have their own, averaged, threshold. |
 
 ## Wasted bytes were mostly miscounted
 
 A follower's wasted share was 0.24 to 0.27. With jitter, parity often overtakes a cell and replaces it. The cell then came, was read again, and counted as a repeat.
 It is now skipped, and the share is 0.06 in the fed model, nearly all of it the core's second copy. **That saves no byte on the line.**
+
+## Results
+
+| Judged, seed 11, 300 s | Wait p50 / p99, ms | Worst second | Line share p10 / p50 | Wasted | Promises |
+| --- | --- | --- | --- | --- | --- |
+| `peak-asleep.toml` | 141 / **231** (target 300) | 516 (700) | 0.34 / 0.49 (**missed:** 0.45 / 0.6) | 0.037 (**missed:** 0.03) | Held |
+| `peak-asleep-three.toml` | 227 / 698 (**missed:** 450) | 2,359 | 0.17 (**missed:** 0.2) / 0.40 | 0.098 | Held |
+
+**With three keepers it has probably got worse.** An earlier build gave 569 ms and 0.28 / 0.41, on seed 1. Followers now take more of those keepers, and most late deliveries are at phones that still read from helpers.
+
+`peak-fed.toml` at a tenth, with its long messages, gave 275 to 311 ms on four seeds and 387 on a later build's seed 1, against 447 to 497 before. **That misses its target of 200.** Each of the packer's two deaths costs
+0.15 to 0.4 s, and they touch over 1% of the 30 s. With the true 300 messages a second an ordinary second has 170 to 190 ms.
+
+| Real processes, one run each, on cores that others also used | Before | After |
+| --- | --- | --- |
+| 170 phones and 10 keepers, one of which is paused for 0.2 to 0.6 s every 2 s: p50 / p99, ms | 131 / 592 | 149 / 497 |
+| 110 phones at 600 messages a second, far short of CPU, side by side: confirmation p99, and the time to drain, s | 40, and about 45 | 34, and about 57 |
+| A seventh on 36 machines, with other changes too: p50 / p99, ms | 236 / 2,236 | 208 / 1,278 |
+| Its line share, p50 | 0.58 | **0.39** |
+
+## What stands in the way on real machines
+
+- **Machines that lose CPU to their host.** In the seventh, the members of three machines out of 32 had most of the long stalls of the first 20 s. The later peaks came while a keeper's host took a third of its CPU.
+- **Sealing a segment.** Nearly every member stalled for 1 to 2 s at 217 s, and many for 0.8 s at 109 s. Those are the 65,536th and the 32,768th message, at which every store closed a segment.
+  By the profile a seal takes about 0.1 s of CPU, and 70 awake phones shared a machine. Each store now closes up to a quarter earlier, at random. That gain has not been measured, and a commit still waits for its seal.
+- **Supply.** With all 400,000 phones, the p99 was about 2.2 s from 50 s on, and the sleepers did not catch up. One cause was [a bug in the mirrors](bugs/quiet-mirrors-crowd-out-the-busy-one.md).
+  Even with perfect supply that channel's sleepers are owed 120 GB when its load ends, by a Monte Carlo model of their wakes. That is 70 s of the whole fleet's budget. The run owed 170 GB.
+  Followers take about 47% of the fleet with gaps of 40 ms, and 36% with 100. The next things to try are the longer gap while backlogs wait, and no mirrors for a quiet channel's mere reserve.
