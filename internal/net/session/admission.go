@@ -28,9 +28,9 @@ const (
 	// A server is strained from when it has been behind for strainAfter, until it has not been for strainLife. It then sends no spares
 	// and no parity, repeats more slowly, and has its callers do the same.
 	strainAfter, strainLife = 500 * time.Millisecond, 2 * time.Second
-	// A wake with a ticket that ends with its welcome costs only as much as two refusals. So tickets pass the limit while the
-	// sessions that are under youngSession old have sent less than one further packet for each. The socket then drops any surplus.
-	youngSession = 2 * time.Second
+	// A wake with a ticket that ends with its welcome costs only as much as two refusals. So tickets pass the limit while
+	// under one wake in briefWakes goes on after that. The socket then drops any surplus. A wake is a session with early calls.
+	briefWakes = 3
 	// ratesMemory is over about how long sessions and packets are counted.
 	ratesMemory = 500 * time.Millisecond
 	// A new caller must leave fullEnough of the bucket, and one that has waited for halfwayAge half as much.
@@ -82,7 +82,7 @@ type admission struct {
 	sampled               bool
 	// lastDelay is that of the period before.
 	lastDelay time.Duration
-	// In the present period it has read so many packets, of which so many were further ones of young sessions, and has resumed so many sessions.
+	// In the present period it has read so many packets, and so many wakes have gone on, and so many have been resumed.
 	further, resumed         int
 	furtherRate, resumedRate flow.Meter
 	// brief is true while tickets pass the limit.
@@ -122,7 +122,7 @@ func (a *admission) review(now mono.Time) {
 	a.packetRate.Add(now, ratesMemory, float64(a.packets))
 	a.furtherRate.Add(now, ratesMemory, float64(a.further))
 	a.resumedRate.Add(now, ratesMemory, float64(a.resumed))
-	a.brief = a.furtherRate.Count(now, ratesMemory) < a.resumedRate.Count(now, ratesMemory)
+	a.brief = briefWakes*a.furtherRate.Count(now, ratesMemory) < a.resumedRate.Count(now, ratesMemory)
 	behind := a.leastDelay > standingDelay
 	if !behind || length > strainAfter { // one long pause is no strain
 		a.calmAt = now
@@ -155,13 +155,6 @@ func (a *admission) fill(now mono.Time) {
 	a.level, a.levelAt = min(a.level+a.rate*now.Sub(a.levelAt).Seconds()/a.burst(), 1), now
 	if a.rate == 0 {
 		a.level = 1
-	}
-}
-
-// heard counts a packet of a guest's session.
-func (a *admission) heard(now mono.Time, g *guest) {
-	if now.Sub(g.beganAt) < youngSession {
-		a.further++
 	}
 }
 

@@ -34,8 +34,8 @@ type guest struct {
 	*stream
 	hello fingerprint
 	key   wire.Key
-	// beganAt is when its hello was answered.
-	beganAt mono.Time
+	// wakes is true if its hello had calls.
+	wakes bool
 	// streams is nil until the session's first read.
 	streams *transfer.Sender
 	// counted is its part of the endpoint's held bytes, and countedUnsent its part of the unsent ones.
@@ -168,8 +168,9 @@ func (e *Endpoint) takeHello(now mono.Time, from netip.AddrPort, mark fingerprin
 	hello := &greeting{fingerprint: mark, cameAt: now}
 	if hello.resume(now, e.Tickets, e.config.Entropy, packet) {
 		e.load.Resumed++
-		e.admission.resumed++
-		e.admit(now, from, hello)
+		if e.admit(now, from, hello); e.guests[mark.session].wakes {
+			e.admission.resumed++
+		}
 		return
 	}
 	overloaded := e.overloaded(now)
@@ -214,7 +215,7 @@ func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
 		oldest.end()
 	}
 	e.load.Handshakes++
-	g := &guest{hello: hello.fingerprint, key: hello.from, beganAt: now}
+	g := &guest{hello: hello.fingerprint, key: hello.from}
 	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.keys.toCaller, hello.keys.toServer, serverWindow)
 	g.unproved, g.hellos = true, 1+hello.copies
 	g.timer, e.guests[hello.session] = e.newTimer(g.step), g
@@ -222,6 +223,7 @@ func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
 	e.touch(&g.timer)
 	r := wire.NewReader(hello.requests)
 	g.readChunks(&r, func(number uint64, body []byte) {
+		g.wakes = true
 		e.Handler(now, Request{Body: body, Early: true, guest: g, number: number})
 	})
 	if wantsTicket := r.Byte() == ticketRequest[1]; wantsTicket && e.Tickets != nil {
@@ -239,6 +241,9 @@ func (g *guest) receive(now mono.Time, packet []byte) {
 
 // prove notes that a genuine packet has come from the caller's address, and has the next Flush look at the session.
 func (g *guest) prove() {
+	if g.unproved && g.wakes {
+		g.endpoint.admission.further++
+	}
 	if g.unproved {
 		g.unproved, g.header = false, append([]byte{kindToCaller}, g.hello.session[:]...)
 	}

@@ -216,12 +216,10 @@ func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 		}
 	case kindToServer:
 		if g := e.guests[session]; g != nil && g.addr == from {
-			e.admission.heard(now, g)
 			g.receive(now, packet)
 		}
 	case kindRequest:
 		if g := e.guests[session]; g != nil && g.addr == from {
-			e.admission.heard(now, g)
 			g.receiveRequest(now, packet)
 		}
 	case kindCell:
