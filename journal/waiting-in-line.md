@@ -81,6 +81,27 @@ A keeper on one core served 23,000 wakes a second with tickets, of 24,000 offere
 - Stalls of the garbage collector cut the rate again and again, and it grew back by only 3% a period. Now a stall cuts nothing, and an idle front raises the rate faster. That gave 11,000.
 - Such a wake ends with its welcome. By the keeper's CPU use it costs about 42 µs, and a refusal about 23. So refusing half of them saves little, and they come back. Tickets now pass while most sessions are that brief.
   Of 32,000 offered, that gave 20,000 against 25,000 with no limit.
+- Beside 2,000 messages a second and 32 long reads, the p99 of 25,000 wakes a second was 3.6 to 3.9 s in two runs of three, against at most 0.3 s before. Brief sessions were then told by the packets of all young ones,
+  which the reads outweighed. They are now told by the share of wakes that go on.
+
+## With 30 keepers the last wake still jammed
+
+The run of 400,000 had the line, but not the backing off of standing sessions. From 20 s after the first wakers, nearly every keeper took its two siblings for silent, for over two minutes.
+A keeper that hears no sibling ends each watch after a second. So its phones looked again and again, about 6,000 times a second, and then linked.
+
+**Each keeper was silent only to its two siblings.** The 27 others, whose reports are one packet long, still heard it. So neither the network nor the engine had failed. A sibling has one poll out at a time, and its report
+has up to 64 KB of changes, beside any bundles. Calls had a window that shrinks with delay and loss, down to three packets, though reads between keepers already had a floor.
+
+| Modelled: 40 KB each way, after the round trip has grown from 0.1 to 0.9 s | No floor | A floor of 64 packets |
+| --- | --- | --- |
+| No loss | 0.9 to 4 s | 0.9 s |
+| 5% loss | 10 to 18 s | 0.8 to 3 s |
+| 30% loss | Up to 75 s | 5 to 12 s |
+
+Calls between keepers now have that floor. Their sessions' packets also no longer wait in one queue with those of their links, which only siblings have.
+
+**This cause is inferred, and neither change has run at that size.** The run recorded neither the keepers' round trips nor the length of their reports. A next run should record both, and the waits of the inbox's first two classes and of the outbox.
+If those exceed 0.5 s, the keeper also refuses all backlogs, which would explain why it sent only 120 to 170 Mbit/s. The loop of watches is unchanged: a keeper that is late could hold them longer, since a sibling's silence then proves little.
 
 ## Limits
 

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -46,4 +47,15 @@ func TestFollowersDoNotWaitBehindBacklogs(t *testing.T) {
 	if ran[session.Slight] != 100 || ran[session.Heavy] != 14 {
 		t.Errorf("a step with no deposits runs %v", ran)
 	}
+}
+
+func TestASiblingsPollDoesNotWaitBehindItsLinks(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		b.occupy()
+		b.bring(siblingAddr, append(slices.Repeat([]byte{linkData}, 1000), sessionData)...)
+		<-b.steps
+		if kinds := kindsOf((<-b.steps).Datagrams); !slices.Contains(kinds, sessionData) {
+			t.Errorf("the next step has %v", kinds)
+		}
+	})
 }

@@ -17,8 +17,9 @@ import (
 type class int
 
 const (
-	// ofFleet holds the packets of sessions and links with other keepers.
+	// ofFleet holds the packets of sessions with other keepers. Their polls are among those, and must not wait behind the links of all their channels.
 	ofFleet class = iota
+	ofFleetLinks
 	// The next three hold requests, by their visit.Class.
 	light
 	deposits
@@ -34,7 +35,7 @@ const (
 // shares says how many items of each class the engine takes in one step. So while it is behind, each class gets that share, and
 // a light request waits for at most one step's worth of the others. What only a keeper can serve gets more than links, which any
 // member can. A backlog's page or a link's hello costs as much as twenty other items.
-var shares = [classes]int{ofFleet: 32, light: 64, deposits: 32, backlogs: 2, reminders: 256, ofLinks: 24, linkHellos: 1}
+var shares = [classes]int{ofFleet: 32, ofFleetLinks: 32, light: 64, deposits: 32, backlogs: 2, reminders: 256, ofLinks: 24, linkHellos: 1}
 
 const (
 	// In a step with no deposits, backlogs get one more item for each sparePerBacklog that the light calls and deposits leave of their shares.
@@ -95,8 +96,10 @@ func (in *inbox) putDatagram(d udp.Datagram, packet []byte, ofKeeper bool) {
 		in.dropped.Add(1)
 	case opensLink:
 		in.put(linkHellos, item{datagram: d})
-	case ofKeeper:
+	case ofKeeper && session.Owns(packet):
 		in.put(ofFleet, item{datagram: d})
+	case ofKeeper:
+		in.put(ofFleetLinks, item{datagram: d})
 	default:
 		in.put(ofLinks, item{datagram: d})
 	}
@@ -232,5 +235,5 @@ func (in *inbox) callsWait() time.Duration {
 
 // longestWait leaves out the two classes that are meant to wait.
 func (in *inbox) longestWait() time.Duration {
-	return max(in.wait(ofFleet), in.wait(light), in.wait(deposits), in.wait(ofLinks))
+	return max(in.wait(ofFleet), in.wait(ofFleetLinks), in.wait(light), in.wait(deposits), in.wait(ofLinks))
 }
