@@ -82,7 +82,7 @@ A keeper on one core served 23,000 wakes a second with tickets, of 24,000 offere
 - Such a wake ends with its welcome. By the keeper's CPU use it costs about 42 µs, and a refusal about 23. So refusing half of them saves little, and they come back. Tickets now pass while most sessions are that brief.
   Of 32,000 offered, that gave 20,000 against 25,000 with no limit.
 - Beside 2,000 messages a second and 32 long reads, the p99 of 25,000 wakes a second was 3.6 to 3.9 s in two runs of three, against at most 0.3 s before. Brief sessions were then told by the packets of all young ones,
-  which the reads outweighed. They are now told by the share of wakes that go on.
+  which the reads outweighed. They are now told by the share of wakes that go on. In three alternating runs of another series that gave 35, 44 and 50 ms, against 42, 155 and 275. The seconds did not recur in it.
 
 ## With 30 keepers the last wake still jammed
 
@@ -100,7 +100,10 @@ has up to 64 KB of changes, beside any bundles. Calls had a window that shrinks 
 
 Calls between keepers now have that floor. Their sessions' packets also no longer wait in one queue with those of their links, which only siblings have.
 
-**This cause is inferred, and neither change has run at that size.** The run recorded neither the keepers' round trips nor the length of their reports. A next run should record both, and the waits of the inbox's first two classes and of the outbox.
+**This may not be the cause, and neither change has run at that size.** The profiles show little traffic between siblings, and some were silent though they owed each other nothing, so their reports were probably short.
+A poll has no timeout, so one that hung would look the same. [A search for such a hang](siblings-fall-silent.md) found none. A timeout that doubles would guard against it, and is not built.
+
+The run recorded neither the keepers' round trips nor the length of their reports. A next run should record both, and the waits of the inbox's first two classes and of the outbox.
 If those exceed 0.5 s, the keeper also refuses all backlogs, which would explain why it sent only 120 to 170 Mbit/s. The loop of watches is unchanged: a keeper that is late could hold them longer, since a sibling's silence then proves little.
 
 ## Limits
