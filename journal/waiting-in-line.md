@@ -103,7 +103,7 @@ Calls between keepers now have that floor. Their sessions' packets also no longe
 **This may not be the cause, and neither change has run at that size.** The profiles show little traffic between siblings, and some were silent though they owed each other nothing, so their reports were probably short.
 A poll has no timeout, so one that hung would look the same. [A search for such a hang](siblings-fall-silent.md) found none. A timeout that doubles would guard against it, and is not built.
 
-The run recorded neither the keepers' round trips nor the length of their reports. A next run should record both, and the waits of the inbox's first two classes and of the outbox.
+The run recorded neither the keepers' round trips nor the length of their reports. A keeper's status now describes its sessions with silent keepers (`silent_sessions`). A next run should also record the waits of the inbox's first two classes and of the outbox.
 If those exceed 0.5 s, the keeper also refuses all backlogs, which would explain why it sent only 120 to 170 Mbit/s. The loop of watches is unchanged: a keeper that is late could hold them longer, since a sibling's silence then proves little.
 
 ## Limits

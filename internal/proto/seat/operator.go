@@ -36,7 +36,9 @@ type Status struct {
 	PushesResuming int `json:"pushes_resuming,omitempty"`
 	// Silent holds the keys of the keepers that it has not heard for 5 s.
 	Silent []string `json:"silent"`
-	Losses []Loss   `json:"losses"`
+	// SilentSessions describes, for the first few of those, what waits in the sessions with it. Its wording may change.
+	SilentSessions []string `json:"silent_sessions,omitempty"`
+	Losses         []Loss   `json:"losses"`
 	Usage
 }
 
