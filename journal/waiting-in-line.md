@@ -30,6 +30,7 @@ The least is three hellos and three welcomes, one read with its cells and a few 
 | A wake's p50 / p99, s | 455 were unfinished after 40 s | 5.0 / 11.3 | 1.9 / 5.7 |
 
 The last column's build also had other people's changes to links and to the engine, and its run ended sooner, which leaves out some idle traffic.
+A later build, on a busier machine, took 36 packets in and 3.5 / 11.7 s, with no wake left after 20 s. Two runs on that machine began before the phones had joined. Those had 124 wakes left after 40 s (1,274 before the line), and 1,251 after 28 s.
 
 So the work itself was small, and nine packets in ten came from lateness. A late answer was repeated ten times in a second, and then its session was replaced. The phone took the keeper for dead,
 so it linked, probed for a tunnel and asked for a later list. It also asked the one keeper that had answered eight times more.
