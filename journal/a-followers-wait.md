@@ -92,6 +92,16 @@ It is now skipped, and the share is 0.06 in the fed model, nearly all of it the 
 `peak-fed.toml` at a tenth, with its long messages, gave 275 to 311 ms on four seeds and 387 on a later build's seed 1, against 447 to 497 before. **That misses its target of 200.** Each of the packer's two deaths costs
 0.15 to 0.4 s, and they touch over 1% of the 30 s. With the true 300 messages a second an ordinary second has 170 to 190 ms.
 
+| A failure in the fed model, in place of its two deaths (judged, seed 21; every promise held) | p99, ms | Worst second of the phones that were not hit |
+| --- | --- | --- |
+| Half of the phones die, and return after 10 s | 223 | 246 |
+| Half of the members join at once | 206 | 246 |
+| The rate crosses from 3 to 300 messages a second three times | 209 | 254 |
+| Two keepers of 21, drawn at random, die every 5 s for 4 s | 526 | 885 |
+
+**The death of the whole fleet has got worse.** With long messages, its worst second had 5.0 and 4.0 s on seeds 21 and 22 before, and has 6.3 and 5.2 s now. The target is 2 s, and its return costs under 0.9 s.
+The newer build has many other changes too, and the cause was not traced. `peak-asleep-outage.toml` and `peak-asleep-triple.toml` were not run.
+
 | Real processes, one run each, on cores that others also used | Before | After |
 | --- | --- | --- |
 | 170 phones and 10 keepers, one of which is paused for 0.2 to 0.6 s every 2 s: p50 / p99, ms | 131 / 592 | 149 / 497 |
