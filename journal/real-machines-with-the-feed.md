@@ -174,3 +174,22 @@ Before the next run of the whole, rehearse the busy channel at its full size wit
 
 The whole cannot be paid for twice, so the next one needs a rehearsal that fails where it would. **Does a seventh whose sleepers fall as far behind as the whole's show the same jam, with the fixes that followed that run?**
 Its busy channel has a seventh of the messages, each seven times as long. So a member writes and wakes as often as in the whole, and lacks as many bytes. It needs the 36 machines of run 4, since the jam took 13,000 phones on each keeper.
+
+## Run 5, at a58088c9: no jam, and one phone stuck
+
+The run took 56 core-hours. Its hosts took under 2% of the CPU time, against 10% in run 4 and 20% in the whole, and its phones had a seventh of the messages to check. So its waits cannot be compared with theirs.
+
+**Of 49.5 million pairs, 2,916 had not arrived. All were one phone's.** No other promise was broken. The sleepers lacked 22 GB at the end, and nine machines in ten had drained that after 75 s ([the table](where-the-time-goes.md#after-the-whole-a-seventh-with-deep-backlogs)).
+The keepers' lines were full until then, and every seat was ready in each status that we read.
+
+| | Run 5 | Target |
+| --- | --- | --- |
+| Busy channel: wait, p50 / p99 / worst, ms | 134 / 262 / 68,478 | p99 of 400 |
+| Its confirmation of a send that woke its author, p99, ms | 492 | 1,000 |
+| Its share of the line in a long catch-up, p50 | 0.43 | 0.4 |
+| Smallest channels: wait, confirmation, wake and push, p99, ms | 132; 255; 627; 682 | 600; 1,000; 1,200; 1,000 |
+
+**So this seventh does not show the whole's jam.** It cannot tell us whether the fixes cured that, or whether the jam needs 27 mirrors or starved machines.
+
+**The stuck phone is an open bug, and is not traced.** It got the busy channel up to message 9,940, and never got 9,941 or most of what followed. A second phone got exactly 2,916 messages from 123 s after the load on, so it had probably waited at the same place.
+Message 9,941 was sent about 231 s into the load, which is just when the killed keeper came back. Look first at how a reader passes the hand-over between two packers. The keepers were idle for the last 100 s, so the phone was not just slow.

@@ -45,6 +45,21 @@ The sending phase's shares cover its first 300 s. Its 90% mark lies deep in the 
 - In the last phase the machines were busy, but with the wrong work. A keeper sent 67,000 packets a second of 320 bytes on average, where its line could have carried 65,000 full ones. So the cure is again coordination, and not cheaper packets.
 - The hosts took a fifth of all CPU time, and over half from the worst machines. Those machines set the p99 of the first 25 s, which was 30 to 42 s. No change to Skein removes that, but a phone that needs less CPU would feel it less.
 
+## After the whole: a seventh with deep backlogs
+
+Run 5 had the fixes that followed the whole, on machines that lost little time to their hosts. Its busy channel had 43 messages a second of 1,720 bytes, so that its sleepers fell as far behind as the whole's.
+
+| | Joining | Sending | Waking |
+| --- | --- | --- | --- |
+| It took, s | 42 | 327 | Over 180: one phone never finished |
+| The limit, s | 30.5 | 300 | 87 for 22 GB from the keepers alone. The phones sent more than the keepers, and beat that. |
+| Half / 90% / all of the machines had finished, s | 41 / 41 / 42 | 327 / 327 / 327 | 66 / 75 / not all |
+| One request, typical / slowest 1% | A join: 0.9 / 11 s | A message of the busy channel: 134 / 262 ms | A wake: 0.35 / 27 s |
+| Phones' machines: computing / sending / disk / stolen / idle, % | 20 / 18 / 16 / 2 / 44 | 15 / 10 / 11 / 1 / 63 | 22 / 16 / 8 / 1 / 52 |
+| Keepers' machines: the same | 29 / 33 / 5 / 1 / 33 | 17 / 35 / 2 / 1 / 46 | 23 / 29 / 2 / 1 / 45 |
+| A keeper sent, Mbit/s of 595 | 31 | 511 | 352 |
+| Why the last were last | The 10 s that a channel's first members take to call it synced | As in the run below | A fault: two phones stalled, probably at the same message, and only one got past it |
+
 ## After the first changes: a seventh
 
 Run 4 had the build of the whole, and the machines of run 3. It kept every promise.
