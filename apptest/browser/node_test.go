@@ -31,7 +31,6 @@ func TestMain(m *testing.M) {
 	build := exec.Command("go", "build", "-C", "../..", "-o", binary, "./cmd/skein")
 	build.Stderr = os.Stderr
 	Check(build.Run())
-	defer startBrowser()()
 	m.Run()
 }
 

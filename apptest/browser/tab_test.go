@@ -27,32 +27,24 @@ type tab struct {
 	ctx context.Context
 }
 
-// browser is one Chromium for all tests, since starting it costs more than most of them.
-var browser context.Context
-
 func browserOptions() []chromedp.ExecAllocatorOption {
 	return append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
 }
 
-func startBrowser() (stop func()) {
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), browserOptions()...)
-	browser, _ = chromedp.NewContext(allocator)
-	Check(chromedp.Do(browser))
-	return stop
-}
-
 // openTab opens a tab in a new profile, with empty storage.
+//
+// Each profile gets a Chromium of its own. One Chromium handles the commands of all its tabs on one thread, so
+// tests that shared it waited for each other, and the longest ones ran out of time.
 func openTab(t *testing.T, url string) tab {
-	deadline, _ := Context(t).Deadline()
-	ctx, cancel := context.WithDeadline(browser, deadline)
-	t.Cleanup(cancel)
-	return tab{t, ctx}.another(url, chromedp.WithNewBrowserContext())
+	allocator, stop := chromedp.NewExecAllocator(Context(t), browserOptions()...)
+	t.Cleanup(stop)
+	return tab{t, allocator}.another(url)
 }
 
 // another opens a tab in the same profile.
-func (b tab) another(url string, options ...chromedp.ContextOption) tab {
-	ctx, closeTab := chromedp.NewContext(b.ctx, options...)
+func (b tab) another(url string) tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx)
 	b.t.Cleanup(closeTab)
 	b.ctx = ctx
 	b.do(chromedp.EmulateViewport(1100, 620, chromedp.EmulateScale(1.5)), chromedp.Navigate(url))
