@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/rig"
 )
@@ -49,6 +50,10 @@ type Options struct {
 
 func init() {
 	rig.Install = func(options any, hooks rig.Hooks) { options.(*Options).hooks = hooks }
+	rig.Inspect = func(channel any, look func(mono.Time, *engine.Channel)) {
+		c := channel.(*Channel)
+		_, _ = c.snapshot(func(now mono.Time) { look(now, c.inner) }) // one that has ended is not looked at
+	}
 }
 
 // JoinOption adjusts how a node keeps a channel. The choice is stored with the channel.

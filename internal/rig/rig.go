@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/push"
@@ -47,6 +48,10 @@ type Resolver interface {
 
 // Install stores hooks in a *skein.Options. Package skein sets it, as this one cannot import that.
 var Install func(options any, hooks Hooks)
+
+// Inspect calls look with the engine of a *skein.Channel, under the node's mutex, unless the channel has ended or the node is
+// stalled. Look may only read. Package skein sets it too.
+var Inspect func(channel any, look func(now mono.Time, c *engine.Channel))
 
 // With returns a skein.Options that holds hooks.
 func With[Options any](options Options, hooks Hooks) Options {

@@ -33,6 +33,9 @@ type app struct {
 	// positions holds, by channel, how far it has read.
 	positions map[int]record.Position
 	failed    chan error
+	// node is nil until it runs. GotAt is when it last got a message.
+	node  Node
+	gotAt mono.Time
 }
 
 func newApp(w *world) (*app, error) {
@@ -127,6 +130,9 @@ func (a *app) keeps(channel int, start record.Position) {
 func (a *app) run(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	a.mu.Lock()
+	a.node = node
+	a.mu.Unlock()
 	if a.Sleeps {
 		if err := a.followNudges(ctx, node); err != nil {
 			return err
@@ -196,7 +202,7 @@ func (a *app) read(ctx context.Context, node Node, c Channel) {
 		if (c.RetainBytes > 0 || c.RetainAge > 0) && d.Position.Index > position.Index+1 {
 			a.write(record.Event{Kind: record.Trimmed, Channel: int32(c.Index), Seq: plan.Seq(d.Position.Index - position.Index - 1)})
 		}
-		position, a.positions[c.Index] = d.Position, d.Position
+		position, a.positions[c.Index], a.gotAt = d.Position, d.Position, a.now()
 		a.overhead.Add(-int64(d.Size))
 		seq := a.script.Got(a.now(), c.Index, d.Payload)
 		a.write(record.Event{Kind: record.Got, Channel: int32(c.Index), Seq: seq, Size: int32(d.Size), ID: d.ID, Position: d.Position, Late: d.Late, Repeat: d.Repeat})

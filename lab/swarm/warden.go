@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -32,6 +33,9 @@ type warden struct {
 	meter   *record.Meter
 	changed chan struct{} // the schedule has grown
 	pushes  chan nudge
+
+	// tenant is the node's life while that is in this process, for other goroutines to look at.
+	tenant atomic.Pointer[tenant]
 
 	life    life // nil while the node is down
 	frozen  bool
@@ -123,6 +127,8 @@ func (w *warden) start() (err error) {
 	}
 	if w.Command == nil {
 		w.life, err = startTenant(w.System, s, w.history.Load(), w.socket)
+		started, _ := w.life.(*tenant)
+		w.tenant.Store(started)
 	} else {
 		cmd := w.Command()
 		start := cmd.Start
@@ -159,6 +165,7 @@ func (w *warden) stop() error {
 	if w.life == nil {
 		return nil
 	}
+	w.tenant.Store(nil)
 	used, err := w.life.kill()
 	w.life, w.frozen = nil, false
 	w.diary.charge(w.node, used)

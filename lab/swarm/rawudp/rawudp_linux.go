@@ -16,10 +16,10 @@ import (
 
 // waiter is an epoll set of a timer and the socket. Go's poller watches only the set.
 type waiter struct {
-	set, timer *os.File
-	poll       syscall.RawConn
-	setFD      int
-	listening  bool
+	set, timer     *os.File
+	poll           syscall.RawConn
+	setFD, timerFD int
+	listening      bool
 	// The rest belongs to the Wait under way.
 	longest        time.Duration
 	listen, waited bool
@@ -35,7 +35,7 @@ func (s *Socket) open() error {
 	if err != nil {
 		return err
 	}
-	s.setFD, s.set, s.timer = set, os.NewFile(uintptr(set), "epoll"), os.NewFile(uintptr(timer), "timer")
+	s.setFD, s.timerFD, s.set, s.timer = set, timer, os.NewFile(uintptr(set), "epoll"), os.NewFile(uintptr(timer), "timer")
 	s.waitOnce = s.arm
 	s.poll, err = s.set.SyscallConn()
 	return err
@@ -55,7 +55,7 @@ func (s *Socket) arm(uintptr) (done bool) {
 	}
 	s.waited = true
 	when := unix.ItimerSpec{Value: unix.NsecToTimespec(max(1, int64(s.longest)))}
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, s.timer.Fd(), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(s.timerFD), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
 	if s.listen || s.listening {
 		var event unix.EpollEvent
 		if s.listening = s.listen; s.listen {
@@ -66,7 +66,7 @@ func (s *Socket) arm(uintptr) (done bool) {
 	return false
 }
 
-// Close ends a Wait.
+// Close ends a Wait. Closing the set waits for a running arm, so the timer outlasts that.
 func (s *Socket) Close() error { return errors.Join(s.set.Close(), s.timer.Close()) }
 
 // Send sends one packet.
