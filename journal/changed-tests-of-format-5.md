@@ -19,8 +19,8 @@ Then it broke the product or the simulator in 25 ways, one at a time, and ran th
 | An answer to a forgotten ID is refused | Decided. The story also checks that nothing is saved. | The answer taken on trust |
 | Expected failures that became tests: the fork's ancestor, the ring of four, stranded messages, leavers at the introducer, the last leaver, the three seeds | Same plots and seeds, with a hard expectation | Each fix taken out, but for the two on leavers |
 | The made-up backup of format 2 gave way to real ones of formats 2 to 4 | Stricter | Format 2's backup not marked |
-| `give_up_mutes_member`, `limit_deletes_last_copy`, `restore_keeps_last_leaver`, `upgrade_copy_forgets_first_keys` and two stories of format 1 now check the report | They asked for the impossible: see below | |
-| `upgrade_format4_late_device_spoils_retry` starts all nodes under format 4 | Formats 4 and 5 do not link. Its expectation is the same. | |
+| `give_up_mutes_member`, `limit_deletes_last_copy`, `leaving/last_leaver_names_replaced_member`, `upgrade_copy_forgets_first_keys` and two stories of format 1 now check the report | They asked for the impossible: see below | |
+| `upgrade/first_format4_key_outlasts_late_device` starts all nodes under format 4 | Formats 4 and 5 do not link. Its expectation is the same. | |
 | The page's two tests of a message in doubt; `mobile`'s test of lent bytes | The wait, the button and the lending are gone. The successors check the result. | |
 | Pinned bytes of greetings, rolls and the introducer's packets; the tests of lineages and frame 63 | The format changed, and that code is deleted | |
 | The store's model takes a bundle without its trimmed texts | Exactly those, and no others | |
@@ -30,7 +30,7 @@ Then it broke the product or the simulator in 25 ways, one at a time, and ran th
 | A server stays a witness when its last phone falls silent | Decided, and [the price](witnesses.md) is stated. In 240 stories of a lone server that was cut off, no `Sync` ended without the news. | Another server's silence not counted |
 | A damaged record whose copy comes abridged now seeks the messages | It still checks that the file is unchanged, and adds three endings | The copy taken for a mend in vain |
 | The story of a side branch before a start is no longer an expected failure | Same plot and seeds, and 5 minutes where it had 30 | The skipped heads not named |
-| `missing_bundle_never_withdrawn` goes by the members that have parked; two cases of woken phones pin themselves to two cores | Only how they reach their setting | |
+| `gaps/report_is_withdrawn_when_all_arrives` goes by the members that have parked; two cases of woken phones pin themselves to two cores | Only how they reach their setting | |
 | The simulator takes a refusal as busy while a log is being cut, and no mark from a full disk | Both are what the documents say | |
 
 ## Weaker, and repaired
@@ -38,8 +38,8 @@ Then it broke the product or the simulator in 25 ways, one at a time, and ran th
 | Test | What it let pass | Now |
 | --- | --- | --- |
 | `TestStampTellsApartKeysWithOneNonce`, deleted with no successor | A [silent loss](posting-once.md#what-a-review-then-found): four bytes counted as proof | `TestKeysWithOneOldStampAreTwoPosts` |
-| `colliding_stamps_post_twice`, unchanged | It made stamps collide that format 5 does not send | The first bytes of real tags collide |
-| `plain_copy_retries_alone`, `from_now_rejoin_forgets_keys`, `upgrade_old_backup_does_not_recover` and `restored_retry_duplicates`, all unchanged | They counted texts. A repeat has none, so they would pass with no wait and no table of keys. | They demand the first ID, or no repeat |
+| `retries/keys_with_colliding_stamps_stay_apart`, unchanged | It made stamps collide that format 5 does not send | The first bytes of real tags collide |
+| `retries/plain_copy_posts_once`, `retries/key_outlasts_rejoin_from_now`, `upgrade/format2_backup_recovers` and `restored_retry_duplicates`, all unchanged | They counted texts. A repeat has none, so they would pass with no wait and no table of keys. | They demand the first ID, or no repeat |
 | The audit's rule on a second ID | It looked at the log as it was when the retry began, which is before a recovery has brought anything. So a node could get its first try back and make a second. | It looks at the time of the answer too, with a planted test |
 | `TestRetryThatCannotReadItsMessage…` took either of two answers | A failed read of a table of keys could count as "not found". No related test noticed that. | It demands the ID, and `TestKeyWhoseTableCannotBeReadIsNotTakenForNew` |
 | `TestFailedReadMakesNoStalePositionTrimmed` no longer reads | An unreadable file `runs` could count as none | `TestRunsThatAStartCannotReadMakeNoStalePositionTrimmed` |
@@ -54,7 +54,7 @@ Five of the ten were not edited at all. **A change that hides a fault's symptom 
 - **Four pinned seeds no longer reach their bug,** since longer greetings changed which packets they lose: 16007383, 16009797, 52000116 and 51005016 pass with their fixes taken out. A scripted test catches each of the four. The seeds from before format 5 were not tried, and some will have lapsed too.
 - **The judge accepts a repeat whose first try was trimmed unread,** so that app never gets the text in a page. The node cannot know what its app has read.
 - **The simulator's check of `Sync`** excuses as many absent messages as a phone lost unread while its reads failed. It counts them, and does not know which they were.
-- **No Go test sees a start on a read-only volume put off its renames,** since the store's test builds that layer itself. The case `read_only_start_during_trim` fails without it.
+- **No Go test sees a start on a read-only volume put off its renames,** since the store's test builds that layer itself. The case `disk_full/read_only_start_reads_after_cut_trim` fails without it.
 - **The stories of waking phones advertise their server.** One seed in ten failed without that, with a slow `Sync` and no wrong answer.
 
 ## The six claims that no fix is possible

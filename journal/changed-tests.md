@@ -28,8 +28,8 @@ These are not as strict on time. In each the old bound and the fix exclude each 
 | --- | --- | --- | --- |
 | `TestRecoveryDoesNotWaitForAMemberThatIsBehind...`, `...WhosePhoneHasANewID` | 30 s | 50 s | A backup waits 40 s for holders that joined after it was made |
 | `TestAgeLimitSetLater...`, the end of `TestClockSetWhileTheNodeIsStopped` | At once after a reboot | 10 minutes after | A clock that is ahead looks the same in that time |
-| The set-up of case `full_disk_taken_for_damage` | 30 s for a move by backup | 60 s, as its tester has it now | The same wait of 40 s. The case could no longer reach its setting. Its verdict is unchanged. |
-| Cases `chat_copy_waits_for_ever` and `inbox_stuck_after_restore` | A restored node sends while a known member is off | Only once that member has left | Bounding that wait let a retry post twice, so it lasts until the app gives up. The first form is tested no more. |
+| The set-up of case `disk_full/is_not_taken_for_damage` | 30 s for a move by backup | 60 s, as its tester has it now | The same wait of 40 s. The case could no longer reach its setting. Its verdict is unchanged. |
+| Cases `chat/pipe_on_copied_folder_ends` and `api/inbox_sends_after_restore` | A restored node sends while a known member is off | Only once that member has left | Bounding that wait let a retry post twice, so it lasts until the app gives up. The first form is tested no more. |
 
 ## Eased, and put back
 
@@ -55,7 +55,7 @@ A third model, which wrote none of them, read these changes. It ran no plant of 
   **Sound:** it is within the excuse that c127f9f had.
 - The new rules on a slow `Sync` and on the date of a start were each corrected after wrong verdicts. [Their entry](bugs/checks-excused-broken-promises.md#wrong-guesses) has the seeds. Both are still stricter than what was there.
   **Sound,** but the rule on a start is now off if a fault has hit any one first link. Its plant still fails a seed.
-- The longer set-up of `full_disk_taken_for_damage` is **sound:** its verdict does not rest on that time.
+- The longer set-up of `disk_full/is_not_taken_for_damage` is **sound:** its verdict does not rest on that time.
 
 ## Two later changes of a set-up
 
@@ -64,7 +64,7 @@ A model that wrote neither read both, and ran each against a fault.
 - `TestUndatedMessageOfARolledBackAuthorIsNeverSkippedInSilence` now marks the copy as an earlier release's before it saves an undated message there (3d2ab5d). The assertions are the same.
   **Sound:** the old set-up, which now fails, had an earlier release write in a folder with this release's mark. The programs of cbd3bc4 and c127f9f refuse to open such a folder (real).
   The test still fails if no undated message is called a possible repeat.
-- Case `rejoin_cites_lost_head` repeats each send under a key for up to 60 s, where its tester demanded that the first try is taken (f38d9fd). The check of delivery is the same.
+- Case `rejoining/messages_arrive_despite_lost_head` repeats each send under a key for up to 60 s, where its tester demanded that the first try is taken (f38d9fd). The check of delivery is the same.
   **Sound, but not as strict on time:** the refusal during a search is the fix's recorded cost. The new form still fails on the commit before the fix (real). Sends that are refused for good exit 2, which `cases/run` counts as a failure too.
 
 ## Changes since 366cc61
@@ -77,14 +77,14 @@ An error that names the first message posts nothing twice, but the promise is th
 
 | Test | Easing | Outcome |
 | --- | --- | --- |
-| Cases `backup_before_join_forgets_keys` and `upgrade_copy_forgets_first_keys` | They accepted that error, and were taken off the open list | They demand the ID, and are open again. The weaker forms are `backup_before_join_posts_twice` and `upgrade_copy_posts_twice`, which pass (real). |
+| Cases `retries/key_returns_to_backup_from_before_join` and `upgrade_copy_forgets_first_keys` | They accepted that error, and were taken off the open list | They demand the ID, and are open again. The weaker forms are `backup_before_join_posts_twice` and `upgrade/format1_copy_posts_once`, which pass (real). |
 | `TestFolderWithTheMarkOfFormat1...`, two rows of `TestFoldersOfFormat1Share...` | They demanded that error, where 366cc61 gave the ID | They also expect the ID, and fail that. To give it drops another device's send, so the change is right, and has this cost. |
 | `TestCopyFromBeforeAJoin...`, `TestKeysOutlastDamage...` | The same, and no more wait while nobody is in reach | The ID is demanded in `firstid_test.go`, and the wait in `TestBackupFromBeforeAJoinThatRetriesAlone` |
 | `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` | Its forked message lost its date when the fix was narrowed, and its last check went | The old story is `TestMemberFromNowAndACopiedFoldersDatedMessage` |
-| `TestRestoreReplacesEveryEarlierIDOfItsDevice`, case `restored_twice_leaves_ghost` | A second restore from one backup may now wait until `GiveUp` | Their author kept the strict forms as expected failures, with the same limits. To pass them let a retry post twice. |
+| `TestRestoreReplacesEveryEarlierIDOfItsDevice`, case `restores/ends_after_second_restore` | A second restore from one backup may now wait until `GiveUp` | Their author kept the strict forms as expected failures, with the same limits. To pass them let a retry post twice. |
 | `TestOriginOfAMemberOutlastsThoseThatMetIt` | A rejoin took the place of the first restore | It runs both ways. The old way is an expected failure. |
 | `TestParkedMessageIsNamedOnlyOnce...`, once `TestMemberThatComesBeforeAReport...` | The report is owed only once a member has delivered the message, and it was allowed 10 minutes | The old demand was the bug, since it failed every `Sync`. The limit is 3 minutes again, and it passes. |
-| Case `offline_answer_passes_lost_question` | The node is alone for 60 s, where it was until the case timed out | The old form could not pass, and the new one also demands the answer. Its story now keeps the node alone for 20 minutes, which is more than the old form asked. It passes. |
+| Case `order/offline_answer_follows_lost_question` | The node is alone for 60 s, where it was until the case timed out | The old form could not pass, and the new one also demands the answer. Its story now keeps the node alone for 20 minutes, which is more than the old form asked. It passes. |
 
 ### The old test was wrong, or only its set-up changed
 
@@ -94,12 +94,12 @@ An error that names the first message posts nothing twice, but the promise is th
 | `TestTrimStopsWhereItIsTold` | One row demanded trimming what an unproven bundle cites | **Sound:** still an exact figure |
 | `TestUnreadableNoteIsNotTakenForNeverSent` | The open may now fail, in place of assuming a send | **Sound:** the same fault, and "never sent" still fails it |
 | `TestMemberThatLosesTheRecordOfItsStart...` | It deletes both copies of `waived` | **Sound:** with one left it would test nothing |
-| Case `colliding_stamps_post_twice` | It reads the stamps' mark from the line | **Sound:** the bytes are those of `StampMark` |
-| Case `backup_mixes_reopened_channel` | Another leftover file keeps the channel shut | **Sound:** it still asserts that the channel is set aside |
+| Case `retries/keys_with_colliding_stamps_stay_apart` | It reads the stamps' mark from the line | **Sound:** the bytes are those of `StampMark` |
+| Case `backups/is_consistent_when_channel_reopens` | Another leftover file keeps the channel shut | **Sound:** it still asserts that the channel is set aside |
 | Seeds 7102857 and 9600012 | Expected failures became plain tests | **Stricter** |
 | The judge's rule on `Sync` | Eight neighbours in place of three | **Stricter** |
 | The judge's check of last copies | It looks only at the first channel's members | **Sound:** other phones have no seat there |
-| `TestLateReadLeavesTheBufferAlone` | Deleted with the fix that gave up reads | **Sound:** the bug is open again, as case `hung_read_stops_node` |
+| `TestLateReadLeavesTheBufferAlone` | Deleted with the fix that gave up reads | **Sound:** the bug is open again, as case `disk_slow/node_answers_while_read_hangs` |
 | The cases in `field`, and those that shift a clock or drive the page | They share their rigs | **Sound:** compared function by function. Limits and verdicts are the same, but that in nine an error now exits 2, not 1, which fails too. |
 
 ## Changes since ccc9f58
@@ -115,7 +115,7 @@ A model that wrote none of them read every line that was removed from a test, th
 | The stories' check of a refused key | It retried any `ErrBusy` for 1 s | Only the one that names that message as on its way to the disk |
 | `TestThreeAnswersEndARoundOnlyIf...`, from earlier | 12 s, where it had 4 | The neighbours go on answering, and the round must end in the designed 10 s. The 4 s are an expected failure. |
 
-One easing stays. Case `leave_pages_take_long` had to pass, and is now on the open list, with the same limit and a line in the known issues.
+One easing stays. Case `leaving/handover_takes_few_round_trips` had to pass, and is now on the open list, with the same limit and a line in the known issues.
 It fails in some runs, also at ccc9f58, and the cause is [not traced](bugs/leave-pages-take-long.md). So it no longer guards against the 25 s that were fixed. Its story still does.
 
 ### Changed rules of the judge
@@ -149,7 +149,7 @@ These were read, and no plant was run.
 | Tests of abridged bundles | Deleted with that fix, and the store's model is as it was | **Sound:** the bug is open again |
 | `TestLogThatACopyCannotRead...` | It demanded a backup with zeros for an unreadable log, and now demands the error. An index may be unreadable. | **Sound:** the old demand was a bug |
 | `TestWithdrawnMember...` | It demanded that such a member counts as silent, and now that it is named after the others | **Sound:** the same four steps, and a recovery must hear of it |
-| Case `moved_folder_missing_blocks_keys` | 80 s in place of 100 | **Stricter** |
+| Case `devices/moved_folder_takes_key_with_missing_message` | 80 s in place of 100 | **Stricter** |
 | Other expected failures, and three seeds | They became plain tests, with the same set-ups | **Stricter** |
 
 ### Changed by that model

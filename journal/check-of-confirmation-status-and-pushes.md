@@ -14,7 +14,7 @@ A model that wrote none of those changes tested them, on real processes unless i
 | A refilled keeper's cut hides nothing that has not expired | Simulated: 200 offline messages under the expired head, before and after all three keepers were refilled | Held |
 | A replaced keeper hands on an owned channel | With one old keeper, and with only old heirs | It does with one. With only old heirs it keeps its copy. |
 | No push goes to a leaver, and none is repeated | The cases for returning fleets and rolling restarts, with old keepers, old phones, and an upgrade of either | Held |
-| The window of posts costs healthy devices nothing | `cases/bugs/late_answers_hold_up_pushes.py` | **Broken**, and [partly fixed](pushing-to-a-slow-gateway.md#a-second-look-late-answers-that-are-no-queue) |
+| The window of posts costs healthy devices nothing | `cases/pushes/late_answers_delay_no_push.py` | **Broken**, and [partly fixed](pushing-to-a-slow-gateway.md#a-second-look-late-answers-that-are-no-queue) |
 
 The 156 existing cases whose names speak of pushes, keepers, fleets, subscriptions, tunnels or being offline all passed, before the two fixes. So did the upgrade of an old fleet under load, with wipes.
 
@@ -49,4 +49,4 @@ Neither the rig nor the seeds were changed. The last two runs were added without
 ## Not tried
 
 `mobile`'s `Pending` has a test only with unconfirmed messages. Power loss came only in the recorded runs, whose channels are too small to confirm early on a visit.
-The guards of push parameters and private addresses were read, and their tests and cases run, but no new input was tried. `accept_loss_fails_every_sync.py` is still open.
+The guards of push parameters and private addresses were read, and their tests and cases run, but no new input was tried. `fleet_operations/sync_works_after_accept_loss.py` is still open.

@@ -10,11 +10,11 @@ The machine was crowded, so nothing here is a measure of speed. Only the five ca
 
 | Fault | Cause | Found by | In a80de10 | Case |
 | --- | --- | --- | --- | --- |
-| After one flipped byte, reads failed for good. Nothing was missing, so `GiveUp` did nothing. | Neighbours had the bundle only abridged, and had trimmed its texts. They still counted as supplying it. | Asking what the next fault becomes under retention | No | [abridged_copy_never_mends](../cases/bugs/abridged_copy_never_mends.py) |
-| Reads waited a minute after damage to several records | An abridged record's form was guessed while the record with its texts was still damaged | Flipping a bit in every text, after a carrier had gone unheard | No | [abridged_record_mended_late](../cases/bugs/abridged_record_mended_late.py) |
-| On a frozen volume `Sleep` and `Wake` hung, and all reads with them | They wrote a hint under the node's mutex | Reading that change | No | [sleep_on_frozen_volume_stops_node](../cases/bugs/sleep_on_frozen_volume_stops_node.py) |
+| After one flipped byte, reads failed for good. Nothing was missing, so `GiveUp` did nothing. | Neighbours had the bundle only abridged, and had trimmed its texts. They still counted as supplying it. | Asking what the next fault becomes under retention | No | [disk_damage/abridged_copy_is_repaired_or_reported](../cases/disk_damage/abridged_copy_is_repaired_or_reported.py) |
+| Reads waited a minute after damage to several records | An abridged record's form was guessed while the record with its texts was still damaged | Flipping a bit in every text, after a carrier had gone unheard | No | [disk_damage/abridged_record_is_repaired_promptly](../cases/disk_damage/abridged_record_is_repaired_promptly.py) |
+| On a frozen volume `Sleep` and `Wake` hung, and all reads with them | They wrote a hint under the node's mutex | Reading that change | No | [disk_slow/sleep_and_wake_return_on_frozen_volume](../cases/disk_slow/sleep_and_wake_return_on_frozen_volume.py) |
 | An upgrade that was killed made the folder pass for a copy. Keyed sends were refused until it met a member. | `key` was replaced before the settings had dropped its time of birth | 25 kills and power cuts in a first start, with the other member off. Then 5 of 28 single ones. | No | [format4_killed_start_looks_copied](../cases/upgrade/format4_killed_start_looks_copied.py) |
-| A read-only start set a channel aside | A crash in a trim left files to rename or remove | Twice in about 190 power cuts that a read-only start followed | Yes | [read_only_start_during_trim](../cases/bugs/read_only_start_during_trim.py) |
+| A read-only start set a channel aside | A crash in a trim left files to rename or remove | Twice in about 190 power cuts that a read-only start followed | Yes | [disk_full/read_only_start_reads_after_cut_trim](../cases/disk_full/read_only_start_reads_after_cut_trim.py) |
 
 Each case failed before its fix and passes after it, and its control passed before the fix. The first failed in three runs of four, since the damaged bundle may be one that the others have trimmed whole.
 After the last row's fix, 364 more such power cuts set nothing aside.

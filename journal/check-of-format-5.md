@@ -53,10 +53,10 @@ From a278636 to e12cecb: 45 runs, with 155,088 saved sends, 1,456,494 reads of w
 | Case | What happened | State at e12cecb |
 | --- | --- | --- |
 | `upgrade/format4_copy_posts_twice` | A plain copy from a80de10 took retries at once, and posted them twice. a80de10 waited. | Fixed |
-| `bugs/server_never_vouches_again` | Each killed phone made the server doubt itself, so every sync took 10 s | Fixed |
-| `bugs/upgrade_move_leaves_ghost` | A phone of format 1 that had moved left a dead name, for which every recovery waited | Fixed |
-| `bugs/upgrade_copy_leaves_ghost` | So did a plain copy of format 1 | Fixed |
-| `bugs/lost_packet_fails_all_syncs` | One lost packet before a phone is suspended fails `Sync` at all who were awake, until it returns | Open: see [half-sent-messages.md](half-sent-messages.md) |
+| `sync/server_vouches_again_after_fault` | Each killed phone made the server doubt itself, so every sync took 10 s | Fixed |
+| `upgrade/format1_moved_folder_ends_recovery` | A phone of format 1 that had moved left a dead name, for which every recovery waited | Fixed |
+| `upgrade/format1_copy_ends_recovery` | So did a plain copy of format 1 | Fixed |
+| `sync/lost_packet_fails_only_affected_member` | One lost packet before a phone is suspended fails `Sync` at all who were awake, until it returns | Open: see [half-sent-messages.md](half-sent-messages.md) |
 | `upgrade/format4_copy_after_rejoin_leaves_ghost` | A plain copy from a80de10 leaves a dead name if its folder has joined again since. a80de10 does too. | Fixed: such a membership takes a device, made from its scope, with its next ID, so its copies know that name for their own. |
 
 **Syncs among many phones.** With 90 phones that wake briefly and write, beside a server that never failed, 34 of 696 and 43 of 636 syncs failed after 30 s (f5a3de2, 6d3d020).

@@ -25,7 +25,7 @@ They are from docs/retention.md and docs/limits.md.
 
 All four are fixed, each with a simulated test that failed first.
 
-**One failure is not explained.** `neighbours_refill_pushes_out_newest` failed once, with all cores busy: two readers refilled 97 and 90 messages where about 45 fit, and one trimmed its ten newest lines.
+**One failure is not explained.** `gaps/neighbours_refill_keeps_newest_messages` failed once, with all cores busy: two readers refilled 97 and 90 messages where about 45 fit, and one trimmed its ten newest lines.
 The same code then passed 10 runs of it and 4 of variants, and aa13b6f9 passed 2. Its authors write without pauses, so the fault of lone messages may not be the cause. We did not test another guess:
 if the download of a neighbour's cut stalls, the gap gets no floor. It is then wanted as a single message, and its ancestors are fetched with no check for room.
 

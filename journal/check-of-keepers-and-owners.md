@@ -32,11 +32,11 @@ With `plant`, the checker caught all 16 kinds of planted fault: the earlier eigh
 | An earlier release accepted a sealed invite. After the upgrade that channel was set aside, with its saved messages. | `upgrade/format4_joins_sealed_channel` |
 | A restored writer's retry of a redacted post got `key_reused`, which invites posting it again | Seed 113 |
 | After a revocation, a channel's invite was still the revoked one | A script |
-| A recovery waited for a member that only ever visited the keepers | `bugs/visitors_never_answer_recovery` |
-| A wait for "kept" failed with the old quota's error after a larger pass was attached | `bugs/quota_error_outlasts_new_pass` |
+| A recovery waited for a member that only ever visited the keepers | `restores/members_without_links_answer_recovery` |
+| A wait for "kept" failed with the old quota's error after a larger pass was attached | `quotas/new_pass_ends_quota_error` |
 
 Those five are fixed. One is open: a keeper that was cut off can still say "ready" 3 s after the heal, although it does not yet count. If another fails then, the two that are up end no sync.
-`bugs/healed_keeper_is_falsely_ready` failed 4 of 6 runs, and its control none of 2. Drawn seeds 122, 129 and 224 showed it. Nothing was lost.
+`keepers/healed_keeper_blocks_no_sync` failed 4 of 6 runs, and its control none of 2. Drawn seeds 122, 129 and 224 showed it. Nothing was lost.
 
 A revocation right after another can be refused with `partial`, which is explicit, and was left.
 

@@ -29,7 +29,7 @@ The cases of mirrors, helpers, summonses and the fleet's death were run again af
 ## A crowd with no introducer
 
 There a follower takes a dial by any member that it does not know for a newcomer's, and joins the mesh. It then dials further followers. So 19 of 150 phones followed after a minute.
-A follower that ignored such dials would strand a newcomer whose invite names only followers. The fault is open, as `crowd_without_introducer_never_follows`.
+A follower that ignored such dials would strand a newcomer whose invite names only followers. The fault is open, as `keepers/crowd_without_introducer_follows_keepers`.
 
 ## A crowd beside an old seat
 
@@ -58,8 +58,8 @@ The helpers' case once missed its setting in a build with `-race`: the helper di
 
 | Test | As strict as before? |
 | --- | --- |
-| `introducer_outage_ends_servers_word` | **No, and rightly.** It has the same bounds, but freezes the introducer that it used to kill. After a kill the old answer is unsafe, as [the bug's entry](bugs/introducer-outage-ends-servers-word.md) argues, and `docs/limits.md` lists that. It passed 6 of 6 runs. Nine earlier runs failed, whose shell had ended while the introducer was stopped. A trace of one showed that the introducer never answered again, and the same build passed in a session of its own. |
-| `introducer_restart_ends_servers_word` | Its bound had moved from 45 s to 50 s after the return. A trace confirms the reason: the server's next try was due 18 s after the return, and the first wake brought it forward. The documented 40 s count from there, and the server vouched 40 s later. But nothing checked that the server waits at all. It now **also fails if a `Sync` is vouched for within 40 s**, and passed 7 of 7 runs. If the first wake comes at the moment of the return, the server can vouch a call later, in the old release too. |
+| `sync/server_vouches_during_introducer_outage` | **No, and rightly.** It has the same bounds, but freezes the introducer that it used to kill. After a kill the old answer is unsafe, as [the bug's entry](bugs/introducer-outage-ends-servers-word.md) argues, and `docs/limits.md` lists that. It passed 6 of 6 runs. Nine earlier runs failed, whose shell had ended while the introducer was stopped. A trace of one showed that the introducer never answered again, and the same build passed in a session of its own. |
+| `sync/server_vouches_after_introducer_restart` | Its bound had moved from 45 s to 50 s after the return. A trace confirms the reason: the server's next try was due 18 s after the return, and the first wake brought it forward. The documented 40 s count from there, and the server vouched 40 s later. But nothing checked that the server waits at all. It now **also fails if a `Sync` is vouched for within 40 s**, and passed 7 of 7 runs. If the first wake comes at the moment of the return, the server can vouch a call later, in the old release too. |
 | `hung_test.go` | Yes. The old test stalls every file whose name contains `outbox`, where it stalled one, and has the same checks. |
 | `packer_test.go` | Stricter: 2.35 s for 2.5 s, a lower bound, and three seats for one |
 | `push/sender_test.go`, `push/window_test.go` | Stricter: two expected failures are now required, one within 0.2 s for 5 s. The literal 16 is the value of `firstWindow`. The model also waits for the window's own time. |

@@ -9,15 +9,15 @@ they had three cores of a busy server.
 | --- | --- | --- |
 | A retry is a `Repeat` at any distance, whatever happens to the index | `retry_in_a_long_log`: 140,000 keyed posts in folders of aa13b6f9. The tables were then damaged, cut short, deleted with kills after the start, left with a full disk, and lost in a backup. | Held in all six reads of the whole log |
 | A node stays within its disk budget, and trims no more than that needs | A budget for a log of 570,000 posts | [Broken, and fixed](bugs/dead-index-takes-the-budget.md) |
-| A demoted moderator is never told success, and the owner needs no network | `demoted_beside_keepers_is_told_success`: asleep, cut off and killed, with 10% loss on the way back | Held, but for a repeated `Redact`, which could rest on [an old answer](bugs/offline-invite-is-lost.md). Fixed. |
-| A program that follows aa13b6f9's manual keeps working, or has an upgrade step | `offline_invite_is_lost` | [Broken, and fixed](bugs/offline-invite-is-lost.md) |
+| A demoted moderator is never told success, and the owner needs no network | `moderation/demoted_moderators_calls_fail`: asleep, cut off and killed, with 10% loss on the way back | Held, but for a repeated `Redact`, which could rest on [an old answer](bugs/offline-invite-is-lost.md). Fixed. |
+| A program that follows aa13b6f9's manual keeps working, or has an upgrade step | `moderation/invite_made_offline_is_returned` | [Broken, and fixed](bugs/offline-invite-is-lost.md) |
 | A retry adds no record | `TestRetriesOfAnOfflineModeratorLeaveNoRecordsBehind` | Held for `Redact`. Fixed for `Invite`. |
 | The parts of a long mute apply together | A mute that keeps 60,000 posts. The muted node was on 4 Mbit/s, and was killed seven times, after 0.7 to 4 s. | No kept post was ever void. The mute arrived only in the eighth and long run, which is [an open bug](bugs/long-mute-outlasts-every-wake.md). Pending parts do not outlast a process, so one run must now fetch them all. Keepers of aa13b6f9 gave the same result. |
 | The promises of the recorded checkers | `apps_run.py` in owned channels, with seeds 7701 (keepers, snapshots, full disks, an upgrade from aa13b6f9), 7702 (backups, splits) and 7703 (`mobile`); `channels_run.py` with seed 7705 (demotions). Together they had 386 faults. | None was broken. Their logs are too short to have an index of posts. |
 | Those of the existing cases | 157 on moderation, rejoins, retries and upgrades, nine at a time | 155 passed. Two did not reach their setting, as below. |
 
-`rejoin_forgoes_held_head` took a retry's ID as the sign that a recovery had ended, which a known retry no longer shows. It now probes with the new message, and also checks the retry's ID.
-In `accept_loss_ready_without_sound_records` the operator's command came while the keeper was still mending, after the case's fixed 5 s. It passed in one further run, on less busy cores.
+`rejoining/waits_for_holder_of_former_head` took a retry's ID as the sign that a recovery had ended, which a known retry no longer shows. It now probes with the new message, and also checks the retry's ID.
+In `fleet_operations/accept_loss_keeps_sound_records` the operator's command came while the keeper was still mending, after the case's fixed 5 s. It passed in one further run, on less busy cores.
 
 ## What the index of posts costs
 
@@ -52,12 +52,12 @@ Neither was changed. To move them out of the commit, start with sealing.
 | --- | --- |
 | `TestRecordsOutliveDamageAndBackups` | As strict. It no longer drops a bystander's post, which is now refused. |
 | `TestInvitesGiveRolesWithNoModeratorOnline` | It had come to expect an error, and to use an invite that only Go callers got. It now has its first form, with `InviteOffline`. |
-| `TestASyncWaitsUntilANeighbourHasTheRecords`, `inbox_misses_redaction_after_rejoin`, `parked_file_outlasts_redaction` | As strict. They accept the one new error, and check the rest as before. |
-| `demoted_test.go`, `leaving_moderator_drops_ban`, `lifted_owner_mute_binds_moderators` | Stricter. The first had no keepers, which the new case and test now cover. |
+| `TestASyncWaitsUntilANeighbourHasTheRecords`, `api/inbox_applies_redaction_after_rejoin`, `redaction/erases_pending_file` | As strict. They accept the one new error, and check the rest as before. |
+| `demoted_test.go`, `moderation/leaving_moderators_ban_arrives`, `moderation/moderator_cannot_lift_owners_ban` | Stricter. The first had no keepers, which the new case and test now cover. |
 | The seven stories of `openlimits_test.go` | Each has [a pair of histories that look alike, or two promises that conflict](limits-that-were-bugs.md), and asserts the stated limit and what the user can still do. |
-| `mute_after_keeper_outage_voids_confirmed` | The weakest argument. Keepers do know that they were down, so a mute could fail with `ErrPartial` for a time after that. But holders may sleep for longer than any such time, so that would narrow the limit and not remove it. |
+| `moderation/mute_after_keeper_outage_has_one_verdict` | The weakest argument. Keepers do know that they were down, so a mute could fail with `ErrPartial` for a time after that. But holders may sleep for longer than any such time, so that would narrow the limit and not remove it. |
 | `TestWeakUplinksRelayLessAndDelayNobody` | Stricter than its first form: the same load and bounds, on that seed and four more. Its fix still misses on 2 seeds of 100, by its author's count. |
-| `reinstall_ends_old_endpoint_by_unsubscribe_all`, `TestOnlyUnsubscribeAllEndsTheSubscriptionOfALostFolder` | Stricter. They check both what ends the pushes and what must not. |
+| `subscriptions/unsubscribe_all_ends_endpoint_of_earlier_install`, `TestOnlyUnsubscribeAllEndsTheSubscriptionOfALostFolder` | Stricter. They check both what ends the pushes and what must not. |
 
 ## Not checked
 

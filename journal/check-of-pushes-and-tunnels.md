@@ -28,20 +28,20 @@ With `plant`, the checkers caught all 11 and all 16 kinds of planted fault. At f
 
 The 49 runs had 116,392 sends, 1,870,518 reads, 27,367 pushes, 18,897 syncs and 3,867 faults, a split counting once for each member. None lost a kept message, or broke the promises of once and in order.
 
-These are fixed. Each fix was checked, with its case in `cases/bugs` if it has one.
+These are fixed. Each fix was checked, with its case in `cases` if it has one.
 
 | What happened | Found by | Case |
 | --- | --- | --- |
-| In an owned channel keepers never copied subscriptions. Each push came thrice, and none once all three had been wiped in turn. | Seed 312: 315 of 593 did not come in 45 s | `owned_subscriptions_are_not_copied` |
-| The keeper that pushes missed a new subscription, and its first message was never pushed | Seed 311 | `new_subscriber_is_not_pushed` |
-| A push came before its message was kept. The phone synced without it, and got no other. | Seed 315: 3 of 1,575 | `early_push_is_never_fetched` |
-| A restarted keeper pushed old messages to subscriptions that had ended | Seed 317 | `returning_keeper_pushes_to_ended` |
-| A reminder pushed a text 20 s after its redaction | Reading | `reminder_pushes_redacted_text` |
-| A moderator redacted, synced and slept, and the record had not left its phone | Seed 312 | `synced_redaction_is_not_kept` |
-| A restored member waited for good for a keeper that had come and gone since its backup | Seed 304: all five restored members | `restore_waits_for_replaced_keeper` |
-| With no introducer, an invite from a phone on a visit led nowhere | A script | `invite_names_no_keeper` |
-| With its log and journal both lost, a node believed a stale note, and wrote ahead of its own confirmed message | 22 trials of damage | `log_and_journal_deleted` |
-| The page counted purged spam as unread; the chat never showed a message that came to stand again | A script | `page_counts_void_as_unread`, `chat_omits_restored_message` |
+| In an owned channel keepers never copied subscriptions. Each push came thrice, and none once all three had been wiped in turn. | Seed 312: 315 of 593 did not come in 45 s | `subscriptions/owned_channels_subscriptions_are_replicated` |
+| The keeper that pushes missed a new subscription, and its first message was never pushed | Seed 311 | `subscriptions/new_subscriber_is_pushed` |
+| A push came before its message was kept. The phone synced without it, and got no other. | Seed 315: 3 of 1,575 | `pushes/early_push_is_fetched` |
+| A restarted keeper pushed old messages to subscriptions that had ended | Seed 317 | `subscriptions/returning_keeper_pushes_to_no_ended_endpoint` |
+| A reminder pushed a text 20 s after its redaction | Reading | `redaction/reminder_push_has_no_redacted_text` |
+| A moderator redacted, synced and slept, and the record had not left its phone | Seed 312 | `redaction/reaches_keepers_by_sync` |
+| A restored member waited for good for a keeper that had come and gone since its backup | Seed 304: all five restored members | `restores/does_not_wait_for_replaced_keeper` |
+| With no introducer, an invite from a phone on a visit led nowhere | A script | `keepers/invite_leads_to_keepers` |
+| With its log and journal both lost, a node believed a stale note, and wrote ahead of its own confirmed message | 22 trials of damage | `order/order_outlasts_loss_of_log_and_journal` |
+| The page counted purged spam as unread; the chat never showed a message that came to stand again | A script | `chat/page_does_not_count_void_as_unread`, `chat/restored_message_is_shown` |
 | At 10% loss, 1,000 messages took 28 s through a tunnel, and their bytes 1.8 s by plain TCP. Now they take 7 s. | Seed 320 | None |
 
 Seed 304 passed, since the checker only counts an app that gives up a recovery. So read the findings in lower case too.
@@ -50,8 +50,8 @@ These are not closed:
 
 | What happened | State |
 | --- | --- |
-| With no introducer, a newcomer without UDP cannot reach the keepers, and its status says `udp` | Open: `office_newcomer_finds_no_keeper` |
-| In an owned channel, a push was lost while one keeper refilled and another restarted | Probably fixed by 5fbb1d1. Before it, seed 403 showed it in both runs, and `refilling_keeper_skips_push` in one of two. After it, in neither one run of the seed nor six of the case. |
+| With no introducer, a newcomer without UDP cannot reach the keepers, and its status says `udp` | Open: `tunnels/office_newcomer_finds_keeper` |
+| In an owned channel, a push was lost while one keeper refilled and another restarted | Probably fixed by 5fbb1d1. Before it, seed 403 showed it in both runs, and `pushes/refilling_keeper_skips_no_push` in one of two. After it, in neither one run of the seed nor six of the case. |
 | A push went to the old endpoint 0.5 s after a change of subscription, and to the new one 0.1 s later | Seed 403, once. No case. |
 | A sleeping node with no introducer created an owned channel and attached keepers. Its invite then led nowhere in 10 s. | A script, on two builds. Not traced, and no case. |
 | A muted writer was told "kept" for a void message; a banned phone with an old list got 504 in place of 403 (seed 316) | Seen once each, early in the day. Not tried again. |
@@ -73,7 +73,7 @@ Seed 403 is `pushes_run.py` with `keepers=3,owned,wipe,rollback,replace,churn,ga
 Five cases stop early in the form that they had at a80de10. Two search for plain text, which is now sealed. In three, the journal mends the damage or holds the file that they delete.
 With only those checks of the setting taken out, and the journal left live, all five pass. Widening them to 11 kinds of damage gave the one find above; `promises/damage_beside_journal` has the other ten.
 
-`past_listing_limit_storms` timed out because the rig searched a node's whole folder at each of 8,200 creates. It now reads one file, and the case passes.
+`connectivity/node_past_listing_limit_stays_quiet` timed out because the rig searched a node's whole folder at each of 8,200 creates. It now reads one file, and the case passes.
 
 ## Changed tests
 
@@ -97,7 +97,7 @@ With only those checks of the setting taken out, and the journal left live, all 
 ## What went wrong in the check
 
 - Seeds 328 and 335 failed because the rig took a key's two devices for two keys, at a ban and at its end. The rig was mended, and nobody else has checked that.
-- The first four forms of `early_push_is_never_fetched` passed. In those that were traced, the phone's look never reached the keeper that had pushed, so a reminder hid the fault.
+- The first four forms of `pushes/early_push_is_fetched` passed. In those that were traced, the phone's look never reached the keeper that had pushed, so a reminder hid the fault.
 - Seed 403 first showed four pushes of a redacted text. They came as ntfy restarted, 34 s after another phone's copy, so probably from its cache. That check now goes by the gateway's time. Nobody else has checked this either.
 - The audit compared posts that a80de10 never gave, and so failed an upgrade. It now leaves out only those. Two more of its runs lacked `-calls`, so their apps never gave up a recovery; a80de10 failed the one that was tried on it alike. With `-calls` both pass.
 

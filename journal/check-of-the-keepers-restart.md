@@ -18,7 +18,7 @@ The older cases have too few channels to be opened on demand. So they ran on a *
 | So does an empty one | A folder is deleted under load | Held |
 | A full disk gives no receipt, and recovers | Two disks fill for 5 s. All then lose power, and start on those disks. | Held |
 | Folders of aa13b6f9 open whole, beside old siblings | Each keeper is upgraded by a kill or a power loss | Held |
-| A ban or a redaction outlasts a restart | `returning_keeper_serves_banned.py` and `ready_keepers_lack_redaction.py`, with 1,000 channels. Forced: the banned member reaches only the keeper that is still opening. | Held |
+| A ban or a redaction outlasts a restart | `moderation/returning_keeper_serves_no_banned_member.py` and `redaction/reaches_refilled_keepers.py`, with 1,000 channels. Forced: the banned member reaches only the keeper that is still opening. | Held |
 | Pushes are neither lost nor repeated | Forced: the cases on pushes across a restart, and seed 620102 | Held |
 | A full account takes no more | By reading, and then on simulated keepers | **Broken**, and fixed |
 
@@ -40,8 +40,8 @@ The older cases have too few channels to be opened on demand. So they ran on a *
 A build that opens all channels first got stuck in the same sequence, in 18 shards against 21. With the damage alone, that build did not get stuck, and the new one did in 1 shard. The journal mends most such damage in a young fleet.
 The script now runs `accept-loss` there, and still demands every kept message.
 
-**The four cases.** Two have 1,000 channels, which the forced build cannot open in time. They are the two on bans and redactions above, and ran on the unchanged build instead. `accept_loss_fails_every_sync.py` is a known open bug.
-`stalled_keeper_answers_nothing.py` failed in 4 of 15 runs, also with opening on demand switched off. The one failure that was traced had no read of a log at the stalled keeper, so its newcomer had read elsewhere. That case no longer always reaches its setting.
+**The four cases.** Two have 1,000 channels, which the forced build cannot open in time. They are the two on bans and redactions above, and ran on the unchanged build instead. `fleet_operations/sync_works_after_accept_loss.py` is a known open bug.
+`fleet_operations/stalled_keeper_fails_health_check.py` failed in 4 of 15 runs, also with opening on demand switched off. The one failure that was traced had no read of a log at the stalled keeper, so its newcomer had read elsewhere. That case no longer always reaches its setting.
 
 **Can the record fail?** A build that counts before it has copied from its siblings gave 1 false `Sync` in 12,600, so a rarer fault could slip through. One that skips its logs' syncs and the copy of its journal never became whole after a power loss.
 

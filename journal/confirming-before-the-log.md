@@ -39,7 +39,7 @@ The settings name each run of such messages by its last ID. Heights alone would 
 
 ## What it gained
 
-Real, `cases/bugs/far_behind_author_is_not_confirmed.py`, on three cores of a shared machine. The author is 17,000-24,000 messages of 1 KB behind, on 4 Mbit/s with 15% loss each way and
+Real, `cases/confirmation/author_far_behind_is_confirmed.py`, on three cores of a shared machine. The author is 17,000-24,000 messages of 1 KB behind, on 4 Mbit/s with 15% loss each way and
 a queue of up to 200 ms, with no further delay. It sends 30 messages, and each wait runs from before `Send` until the message is both kept and confirmed. Old and new ran side by side.
 
 | Median (longest), s | aa13b6f9 | Now |

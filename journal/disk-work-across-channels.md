@@ -4,8 +4,8 @@
 
 | Real, on three cores of a busy machine | Before | After |
 | --- | --- | --- |
-| A start in 200 channels (`many_channels_start_slowly`), three runs each | 16.2-16.9 s | 3.0-3.4 s |
-| The slowest send while a neighbour in 100 other channels naps (`neighbour_nap_stalls_sends`), three runs each | 3.7-4.7 s | 0.1 s |
+| A start in 200 channels (`disk_slow/many_channels_start_promptly`), three runs each | 16.2-16.9 s | 3.0-3.4 s |
+| The slowest send while a neighbour in 100 other channels naps (`disk_slow/storing_neighbours_delays_no_send`), three runs each | 3.7-4.7 s | 0.1 s |
 | A stop just after that start, one run | 9.4 s | 0.8 s |
 
 **The design.** Channels share no files, so 16 at a time open, commit and close side by side, and the system serves their syncs with one flush. Each keeps its own order of writes and syncs, so no crash leaves a new state.

@@ -1,9 +1,9 @@
 # How do the keepers get a message that only sleeping phones hold?
 
-A model acting as tester found two losses on real nodes, each with a case in `cases/bugs`.
+A model acting as tester found two losses on real nodes, each with a case in `cases`.
 
-- `unkept_message_stays_with_visitors`: three phones confirmed a message while the keepers were down, and its author went for good. The three then visited 15 times, and never handed it over. Only an author deposited, and a visit has no link on which a keeper could ask.
-- `brief_visits_never_deposit`: an app that wakes, syncs and sleeps never got 20 KB to the keepers in ten visits. The look took one round trip, and `Sleep` cut the deposit off.
+- `keepers/unkept_message_reaches_everybody`: three phones confirmed a message while the keepers were down, and its author went for good. The three then visited 15 times, and never handed it over. Only an author deposited, and a visit has no link on which a keeper could ask.
+- `short_wakes/brief_wakes_upload_message`: an app that wakes, syncs and sleeps never got 20 KB to the keepers in ten visits. The look took one round trip, and `Sleep` cut the deposit off.
 
 | Option | Verdict |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Who must wait for a message that was only half sent?
 
 A long message is only offered, so its caption can overtake it. If the author then sleeps, a server parks the caption and finds the long one missing.
-It named that ID in its answers, like a head, and so every member's `Sync` failed although their logs equalled the server's (`half_sent_fails_all_syncs`, real, found by a model acting as tester).
+It named that ID in its answers, like a head, and so every member's `Sync` failed although their logs equalled the server's (`sync/works_beside_half_sent_message`, real, found by a model acting as tester).
 
 Missing IDs were named for the sake of trimmed history: a member with no link to one that trimmed it would never learn of its gap. So an answer now names
 a missing ID only if the search found that members have had it. The case passes (real), and so does `TestAHalfSentMessageHoldsUpOnlyThoseThatHaveItsSequel`.
@@ -19,8 +19,8 @@ The author could hold a message back until some neighbour has its long predecess
 
 ## Should those who hold the caption sync too?
 
-A model acting as tester showed that one lost packet and a suspended phone are enough (`lost_packet_fails_all_syncs`). With ten phones that woke briefly, 15% loss and six messages a second, 3 of 129 syncs failed so (real).
-We left it. The manual promises that `Sync` fails while a message is missing, and `sync_succeeds_while_missing` checks that in the same setting. Passing only the 30 s before the report would make `Sync`
+A model acting as tester showed that one lost packet and a suspended phone are enough (`sync/lost_packet_fails_only_affected_member`). With ten phones that woke briefly, 15% loss and six messages a second, 3 of 129 syncs failed so (real).
+We left it. The manual promises that `Sync` fails while a message is missing, and `sync/fails_while_message_is_missing` checks that in the same setting. Passing only the 30 s before the report would make `Sync`
 succeed at 5 s and fail at 35 s, with nothing changed. The error says that messages wait, the log can be read all the same, and `GiveUpAfter` bounds it.
 
 ### Why no rule can let them
@@ -28,8 +28,8 @@ succeed at 5 s and fail at 35 s, with nothing changed. The error says that messa
 Bob holds the second line and has never seen the first. Ann has fallen silent, and nobody in reach has the first line.
 
 1. Bob sees the same in both cases. One freezes Ann and the other kills her, but both are silence to him, and he cannot know the length of a message that he lacks. So a rule can go only by the time, and by what his search has found.
-2. The brief forbids dropping anything silently, and the manual promises the report within about a minute. `sync_succeeds_while_missing` waits for it. So Bob may not forget the second line.
-3. From the report on, that case demands that `Sync` fails. So `Sync` cannot succeed "for as long as Ann stays away", which is what `lost_packet_fails_all_syncs` calls right.
+2. The brief forbids dropping anything silently, and the manual promises the report within about a minute. `sync/fails_while_message_is_missing` waits for it. So Bob may not forget the second line.
+3. From the report on, that case demands that `Sync` fails. So `Sync` cannot succeed "for as long as Ann stays away", which is what `sync/lost_packet_fails_only_affected_member` calls right.
 4. That leaves the time before the report, in which its script happens to call. A rule for that window would pass both scripts. But the manual has promised since a80de10 that `Sync` does not succeed once a message "has waited 3 s for an earlier one", and Bob's has waited 5 s.
 
 So the case asks for the opposite of a released promise, by which an app may take a successful `Sync` to mean that nothing is held back. The failure is also no wrong answer: Bob lacks a message that he knows of, and the error says so.

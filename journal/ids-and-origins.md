@@ -55,7 +55,7 @@ A recovery faces the same two histories and does not wait, because otherwise no 
 
 ## Tests
 
-`lab/sim/succession_test.go` and `seconddevice_test.go`. The cases `old_device_leaves_for_new`, `restore_skips_second_device` and `restored_drops_twins_key` guard against the fixes that were undone.
+`lab/sim/succession_test.go` and `seconddevice_test.go`. The cases `leaving/history_outlasts_change_of_device`, `devices/restore_waits_for_second_device` and `devices/restored_folder_ignores_twins_key` guard against the fixes that were undone.
 
 ## Devices took the place of origins
 

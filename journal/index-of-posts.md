@@ -48,7 +48,7 @@ A keyed message takes 26 more bytes on disk: 22 in the index and 4 in its record
 and the only copy of the text was hidden. So a trimmed post points to its ID's row, and counts only if the log lacks that ID. `TestEntryIsNoRepeatOfItsOwnRowInALedger` fails without that.
 
 **A larger least size would change channels without keys.** So the least is now counted in IDs, 9,216 as before, and posts come on top: 476 KiB if every message has one.
-That took four channels to 3.0 MB under a disk budget of 2 MB (`keys_exceed_disk_budget`, real). So under a budget the posts may add only up to half the channel's share, and past that the reach shrinks, to about 4,900 keyed messages.
+That took four channels to 3.0 MB under a disk budget of 2 MB (`retention/keys_fit_the_disk_budget`, real). So under a budget the posts may add only up to half the channel's share, and past that the reach shrinks, to about 4,900 keyed messages.
 
 ## Memory
 

@@ -1,7 +1,7 @@
 # How do a node's channels share its line, memory and clock?
 
 **Problem.** Every limit held for one channel. A phone that woke 30 messages behind in each of 100 channels, on 0.5 Mbit/s, was sent 19 MB for 1.5 MB,
-and two thirds of its packets were dropped (real, `many_catch_ups_flood_line`). Each tick also looked at every channel, and a keeper needs 6,000.
+and two thirds of its packets were dropped (real, `catch_up/many_channels_share_one_line`). Each tick also looked at every channel, and a keeper needs 6,000.
 
 **Result.** The same case now takes 3.2-3.3 MB and 49-50 s in place of 67, and a friend's messages wait up to 1.1-1.5 s (real, four runs).
 

@@ -5,7 +5,7 @@
 With no [witness](witnesses.md), `Sync` dials absent members for 10 s and then succeeds. A member knows at most 48 others, and a roster names eight.
 The introducer counts a member as awake for 30 s after its last keep-alive, so just after many have gone, rosters name the dead.
 
-A story showed it on one seed of four: 117 of 120 members are cut off, two restart, and one that ran all along has a message. `sync_misses_lone_holder` shows it on 100 real nodes, where the holder joined after the two fell asleep.
+A story showed it on one seed of four: 117 of 120 members are cut off, two restart, and one that ran all along has a message. `sync/finds_lone_holder` shows it on 100 real nodes, where the holder joined after the two fell asleep.
 
 ## The options
 

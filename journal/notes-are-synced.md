@@ -27,8 +27,8 @@ The new timings drew such a tail in `TestBusyChannelKeepsItsPromisesWithNoCarrie
 | Sync them just after telling the app | It only narrows the gap |
 | Sync them beside the next commit, and hold back only the app | It would win most of `slow-disk` back. But the log would have two ends, and every read, state and `Sync` would have to know which. |
 
-**Two things went wrong on the way.** The second file of the heads was first made by the first commit, and took the last free block in the set-up of `create_on_full_disk`. A join makes both now.
+**Two things went wrong on the way.** The second file of the heads was first made by the first commit, and took the last free block in the set-up of `disk_full/create_makes_one_channel_for_a_key`. A join makes both now.
 And retention could trim a message between its receipts and the telling, so that it went from saved to unknown (seed 807). What it cites is now held until then, and so the message too, unless all that had gone before.
 
-**A regression.** Each channel's notes were first synced right after its own data. A model acting as tester put a node in 60 channels on a disk with syncs of 100 ms (`cases/bugs/many_channels_look_hung.py`).
+**A regression.** Each channel's notes were first synced right after its own data. A model acting as tester put a node in 60 channels on a disk with syncs of 100 ms (`cases/status/many_channels_are_no_disk_fault.py`).
 A commit then passed 10 s, and the disk was reported as hung. Now the notes of all channels are synced together at its end. `TestNotesOfManyChannelsAreSyncedSideBySide` fails without that.

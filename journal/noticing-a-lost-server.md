@@ -3,7 +3,7 @@
 ## The problem
 
 An always-on member was killed and started again, and wrote. Phones behind symmetric NAT, each in 41 quiet channels, got the message up to 270 s later,
-and said *synced* meanwhile (real nodes, found by a model acting as tester; case `listener_deaf_after_keeper_restart`).
+and said *synced* meanwhile (real nodes, found by a model acting as tester; case `connectivity/listener_notices_server_restart`).
 
 Nothing answers a keep-alive, so a crashed public member looks like one with nothing to say. A phone nudged three channels a round, so the
 time to notice grew with its channels. The restarted member dialled only two of its neighbours.

@@ -86,5 +86,5 @@ The index is deleted durably before the rename, and a scan takes a segment's siz
 ## Where the marker stands
 
 It first stood beside the zones, so `rm journal*`, or a script that copies only the older files, took all three. The notes in `channels/` were then stale, with nothing to show it.
-If the log was lost as well, a node believed `ID.sent` and wrote a follow-up before its confirmed question (`log_and_journal_deleted`). The marker now stands among the notes.
+If the log was lost as well, a node believed `ID.sent` and wrote a follow-up before its confirmed question (`order/order_outlasts_loss_of_log_and_journal`). The marker now stands among the notes.
 That also shows the loss of the zones alone after a power cut. The other cure, to doubt `ID.sent` whenever the outbox is gone, would not have, and would have made every such recovery wait for all members.

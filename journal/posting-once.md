@@ -64,7 +64,7 @@ A wrong clock there turns a refusal into a post, or a post into a refusal, and n
 | Option | Verdict |
 | --- | --- |
 | Refuse the first unknown key with the same text, as for format 1 | Not built for these. A second device that had said "ok" 20 times would cause 20 refusals, and the true retry could still miss. |
-| No date | Two devices from the first release with a limit would refuse each other's keys for good. `upgrade_trimming_devices_share_keys` forbids that. |
+| No date | Two devices from the first release with a limit would refuse each other's keys for good. `upgrade/format1_trimming_devices_have_own_keys` forbids that. |
 | Keep verifying the hedged signatures of formats 2 to 4 | That would prove some messages of a folder that joined in format 1, or had a branch, to be its own or not. It keeps most of stamps and branches alive, to turn a refusal that names the ID into that ID. Not built. |
 
 ## What no rule can fix
@@ -86,7 +86,7 @@ If neither has seen the other's message, both sends succeed and every reader, bo
 
 ## Tests
 
-Real nodes, one run each. Five cases that were open pass: `recovery_misses_unknown_holder`, `retry_after_give_up_posts_twice`, `snapshot_retries_alone` and `restore_skips_returned_original` each give two IDs, one post and one text in every log, and `backup_before_join_forgets_keys` gives the first ID.
+Real nodes, one run each. Five cases that were open pass: `restores/posts_once_despite_unknown_holder`, `retries/posts_once_after_giving_up`, `retries/snapshot_posts_once` and `restores/posts_once_when_original_returns` each give two IDs, one post and one text in every log, and `retries/key_returns_to_backup_from_before_join` gives the first ID.
 Six cases that use a copy as a second device failed without `NewDevice`, and pass with it.
 The refusals are in `lab/sim/oldkeys_test.go` and `internal/proto/engine/oldkeys_test.go`, and `AlreadySent` is in `TestCopyHasKeysOfItsOwnOnlyAsANewDevice`.
 

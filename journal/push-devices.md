@@ -12,12 +12,12 @@ but a model that tested it found six faults that bd7c819 does not have. Each fai
 | --- | --- | --- |
 | `format5_upgrade_revives_ended_subscription` | Old keepers took the end for the key's row only, and the device's row lived on | One row, which old keepers copy whole |
 | `format5_pause_ends_other_devices_pushes` | A pause ended the key's row, whoever's it was | A pause is a flag, and goes by a call that old keepers refuse |
-| `resume_offline_loses_pushes` | After its 10 s, nothing woke the phone again | A resume is paid even asleep |
-| `leaver_opened_asleep_sends` | The 10 s began at each start | They belong to the app's call |
+| `subscriptions/offline_resume_brings_pushes_back` | After its 10 s, nothing woke the phone again | A resume is paid even asleep |
+| `leaving/leaver_opened_asleep_is_silent` | The 10 s began at each start | They belong to the app's call |
 | `reinstall_keeps_old_endpoint` | Nothing could end a lost folder's row | A new folder's empty endpoint does |
 | `format5_upgrade_mutes_endpoint_with_query` | ntfy's parameters were refused at every gateway | They are dropped, at ntfy only |
-| `offline_pause_keeps_pushing` | A paused channel never wakes, so it never paid | It pays while the node is awake |
-| `kill_after_discard_keeps_pushing` | The debt was written after `Discard` had returned | It is written before the channel is deleted |
+| `subscriptions/offline_pause_ends_pushes` | A paused channel never wakes, so it never paid | It pays while the node is awake |
+| `subscriptions/discard_ends_pushes_despite_kill` | The debt was written after `Discard` had returned | It is written before the channel is deleted |
 
 It was also one large change. The gateway's errors, the back-off, the clock and the void flood do not depend on devices, and went in first this time.
 

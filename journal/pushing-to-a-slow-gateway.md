@@ -33,7 +33,7 @@ We guessed that 10,000 pushes with one in twenty hanging would take under 20 s, 
 
 ## A second look: late answers that are no queue
 
-A model that tested the window found two cases in which it was far worse than the fixed 256 (`cases/bugs/late_answers_hold_up_pushes.py`). The figures are from single real runs with 150 channels, on three cores of a busy machine.
+A model that tested the window found two cases in which it was far worse than the fixed 256 (`cases/pushes/late_answers_delay_no_push.py`). The figures are from single real runs with 150 channels, on three cores of a busy machine.
 
 | The last push came after | Fixed at 256 | The first window | Now |
 | --- | --- | --- | --- |

@@ -15,11 +15,11 @@ The bundle was still stored, served and cited. It searched the log from its star
 
 | Run | Without it | With it |
 | --- | --- | --- |
-| `retry_after_give_up_posts_twice` | Two copies | One copy |
+| `retries/posts_once_after_giving_up` | Two copies | One copy |
 | The same, where the first try answers a question and is answered | The author reads answer, question, answer, thanks | It reads answer, question, thanks. It never gets the ID that "thanks" answers, and the other member never gets the retry's ID, which is confirmed. |
-| `plain_copy_retries_alone` | Two copies | The retry's ID never reaches the other member's log |
-| `recovery_misses_unknown_holder` | Another ID | Another ID |
-| `restore_skips_returned_original` | Two copies | The case stops at its check that both IDs reach the log |
+| `retries/plain_copy_posts_once` | Two copies | The retry's ID never reaches the other member's log |
+| `restores/posts_once_despite_unknown_holder` | Another ID | Another ID |
+| `restores/posts_once_when_original_returns` | Two copies | The case stops at its check that both IDs reach the log |
 | A laptop and a phone that was set up from its backup each say "ok" under their own key "1", while apart | Both arrive | Both are confirmed, and one never arrives |
 
 So it turns a duplicate into a lost message and a wrong order, which are worse.

@@ -34,7 +34,7 @@ It was first there for keys, and [marking repeats](recognising-a-repeat.md) made
 
 | File to date | Verdict |
 | --- | --- |
-| `key` | Users link it to a store of secrets, and make the link anew at each boot. That passed for a copy: `relinked_key_blocks_sends` (real). |
+| `key` | Users link it to a store of secrets, and make the link anew at each boot. That passed for a copy: `devices/relinked_key_file_is_no_copy` (real). |
 | `lock` | Start scripts delete lock files |
 | `line` | It is written anew at each restore and repair |
 | A folder | Unpacking an archive over a folder makes new files, and keeps the folders |

@@ -2,8 +2,8 @@
 
 **Problem.** Two costs grew with the number of channels, although nothing happened in them. Each has a case on real nodes.
 
-- A status watcher [compared every channel each second](bugs/watch-misses-changes.md), also asleep (`watcher_never_rests`). Each `Follow` of a phone starts one.
-- A start dialled all channels before the app could say that a push was for one (`cold_push_connects_all`).
+- A status watcher [compared every channel each second](bugs/watch-misses-changes.md), also asleep (`status/idle_watcher_uses_little_cpu`). Each `Follow` of a phone starts one.
+- A start dialled all channels before the app could say that a push was for one (`pushes/cold_start_by_push_costs_little`).
 
 Real, old and new in turn, three runs each, on a machine whose 32 cores had a load of about 50. The two changes share no code, and each row depends on one.
 
@@ -47,5 +47,5 @@ A node in which nothing waits sets none (`TestWatcherAtRestHearsOfAStall`).
 | **Hold back a start that follows a sleep,** for 1 s or until the app says more | Chosen. An empty file, which is not synced, marks the sleep. Losing it costs only data. |
 
 **Cost.** If such an app calls neither `Wake` nor `Sync`, it connects a second later. Each `Sleep` and `Wake` of the node makes or removes one file.
-The first version did that under the node's mutex. A model acting as tester froze the volume, and `Sleep` then hung with all reads (`sleep_on_frozen_volume_stops_node`). A goroutine of its own does it now.
+The first version did that under the node's mutex. A model acting as tester froze the volume, and `Sleep` then hung with all reads (`disk_slow/sleep_and_wake_return_on_frozen_volume`). A goroutine of its own does it now.
 A cold push still costs about twice a warm one. We did not trace why.

@@ -58,7 +58,7 @@ start from a keeper, or that a run is not over while only keepers have a message
 
 ## "Ready" needs a witness
 
-A keeper that was cut off for 7 s said "ready" until it heard of its fence. An operator who trusted that and stopped the next one had stopped the shard: `healed_keeper_is_falsely_ready` failed 4 of 6 runs.
+A keeper that was cut off for 7 s said "ready" until it heard of its fence. An operator who trusted that and stopped the next one had stopped the shard: `keepers/healed_keeper_blocks_no_sync` failed 4 of 6 runs.
 There were two causes. The status rested on the absence of bad news, and the hellos between siblings had backed off like a phone's, to 15 s.
 
 | Option | |

@@ -23,7 +23,7 @@ The check now covers the phones that have followed for 2 s, and passed once.
 The case's check ignored the mark. It now accepts a message out of order only if it is marked, and lies no higher than a gap that this node has reported, or than its start from now.
 That run did not record the gaps' heights, and the first failure did not record the marks. So neither has been held to the new check.
 
-**`upgrade_format2_clone_reorders` is still untraced.** The first failure kept only its count, which is one. That can be a reordering, an absent ancestor, or a needless mark. The audit has kept causal order in every run since.
+**`upgrade/format2_clone_keeps_order` is still untraced.** The first failure kept only its count, which is one. That can be a reordering, an absent ancestor, or a needless mark. The audit has kept causal order in every run since.
 
 ## Cases that missed their setting
 
@@ -31,5 +31,5 @@ Neither was a regression. Their verdicts are unchanged.
 
 | Case | Cause | Change |
 | --- | --- | --- |
-| `ring_of_four_confirms_by_two` | It tried eight channels for a ring. A ring formed in 4 of 24 channels, and in 3 of 24 at aa13b6f9. So about a quarter of runs find none. | It tries 40. The next run needed 14. |
-| `from_now_starts_at_given_up_head` | It waited 30 s for a link between two members that have never met, and share a neighbour. In a script of the same steps that took 37 s in 8 of 8 runs, and also at aa13b6f9. We did not find which timer that is, nor why the case is usually quicker. | It waits 60 s. |
+| `confirmation/needs_three_receipts_in_ring_of_four` | It tried eight channels for a ring. A ring formed in 4 of 24 channels, and in 3 of 24 at aa13b6f9. So about a quarter of runs find none. | It tries 40. The next run needed 14. |
+| `from_now/given_up_head_marks_nothing_late` | It waited 30 s for a link between two members that have never met, and share a neighbour. In a script of the same steps that took 37 s in 8 of 8 runs, and also at aa13b6f9. We did not find which timer that is, nor why the case is usually quicker. | It waits 60 s. |

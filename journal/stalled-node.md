@@ -1,7 +1,7 @@
 # What a node can still do while a disk call hangs
 
 **Problem.** Reads, renames and long writes run under the node's one mutex. With one read held up by `strace`, a node gave
-neither its status nor a page of another channel (`cases/bugs/hung_read_stops_node.py`). An operator saw a timeout, and no cause.
+neither its status nor a page of another channel (`cases/disk_slow/node_answers_while_read_hangs.py`). An operator saw a timeout, and no cause.
 [Giving such reads up](bugs/slow-sector-stalls-others.md) had been built before, and had done harm in four places.
 
 Two changes answer it. Each has a test in `hung_test.go`, and a case on real nodes.

@@ -32,4 +32,4 @@ A summons also dials the public members that the phone knows, since its invite m
 
 A server that is not in the invite, and that the phone has never met or heard of, is found only by a roster.
 
-The tests are in `internal/net/mesh/summon_test.go`, and the case is `woken_phone_never_dials_server`.
+The tests are in `internal/net/mesh/summon_test.go`, and the case is `sync/woken_phone_dials_server`.

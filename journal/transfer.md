@@ -99,7 +99,7 @@ That is dear for small bundles: 2 KB every 20 ms costs 2.8. Parity over a slidin
 
 Our first runs gave 0.71 to 0.75, with the line at a steady 0.85. That looked like the loss of 15%, but it was the same with no loss: the kernel's shaper, with a bucket of 8 KB, fell short of its own rate. It now has 20 ms of the line.
 
-A phone on 400 kbit/s, in wakes of 4.5 s, received 1,352 KB for 1,200 KB of messages, where pages had taken 2,760 KB (`thin_visitor_never_refills_gap.py SKEIN long control`, one run each).
+A phone on 400 kbit/s, in wakes of 4.5 s, received 1,352 KB for 1,200 KB of messages, where pages had taken 2,760 KB (`short_wakes/slow_line_refills_gap.py SKEIN long control`, one run each).
 
 ## What is missed
 

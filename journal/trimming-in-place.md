@@ -1,6 +1,6 @@
 # How does history expire when freeing the reserve gives no room?
 
-- **Found by** a model acting as tester (`cases/bugs/root_fills_disk_nothing_expires.py`). A program of root's filled an ext4 volume. After 83 s and a restart, all 100 messages had outlived a limit of 20 s.
+- **Found by** a model acting as tester (`cases/disk_full/messages_expire_when_root_fills_disk.py`). A program of root's filled an ext4 volume. After 83 s and a restart, all 100 messages had outlived a limit of 20 s.
 - **Cause.** A trim writes an index, a manifest, the IDs and the floor before it deletes, and [the reserve](bugs/full-disk-never-expires.md) was to pay for those. But ext4 gives freed blocks to root's share first.
   The node can then only overwrite, rename, shorten and delete.
 
@@ -37,5 +37,5 @@ A commit first writes the same bytes back, so on such a volume the log stays who
 The reserve drew the same noise for each step, so btrfs with compression kept 2.0 MB for 3.7 (real, before the fix). The noise is now seeded by its offset. A test shows that no block repeats; we did not measure btrfs again.
 A start on a read-only volume had nothing to write, and so reported nothing. It now asks the folder. Windows has an error of its own for such a volume, which we did not run.
 
-A model acting as tester then cut the power inside a trim and started the node on a read-only volume. The start had a file to rename or remove, failed, and set the channel aside (`read_only_start_during_trim`).
+A model acting as tester then cut the power inside a trim and started the node on a read-only volume. The start had a file to rename or remove, failed, and set the channel aside (`disk_full/read_only_start_reads_after_cut_trim`).
 That was the third such place, after leftovers and marks, so we fixed the kind. A start on such a volume runs on `disk/deferred`, which keeps renames and removals in memory and makes them before the first write.

@@ -26,5 +26,5 @@ A wrong first guess was that one flag would do for both steps. Settings can be s
 Each release has made the folders in `testdata`: trimmed, from now, with gaps and unsent messages, and from format 2 on a backup and a folder that was restored and has left a channel.
 The case `format4_refuses_upgraded_folder` starts a80de10 on an upgraded folder, its backup and a new device. It exits with an error and changes no stored file (real).
 
-**A fault of the move,** found by a model acting as tester in three of three upgrades from format 1 (`upgrade_move_leaves_ghost`, real). The upgrade now drew the new mark before the engine had seen the old member ID, so nobody said that this ID was gone. If the phone had also moved, every later recovery in the channel waited for it. An empty roll of such a folder now begins from that ID. `TestFolderOfFormat1SaysThatItsFirstIDIsGone`.
-Its sibling: a copy from format 1 drew another mark than its original had, never learnt that it was a copy, and left the original on every roll (`upgrade_copy_leaves_ghost`). The mark now comes from the log's salt, which copies share. A folder whose log was empty, or has been trimmed since the copy, still takes another.
+**A fault of the move,** found by a model acting as tester in three of three upgrades from format 1 (`upgrade/format1_moved_folder_ends_recovery`, real). The upgrade now drew the new mark before the engine had seen the old member ID, so nobody said that this ID was gone. If the phone had also moved, every later recovery in the channel waited for it. An empty roll of such a folder now begins from that ID. `TestFolderOfFormat1SaysThatItsFirstIDIsGone`.
+Its sibling: a copy from format 1 drew another mark than its original had, never learnt that it was a copy, and left the original on every roll (`upgrade/format1_copy_ends_recovery`). The mark now comes from the log's salt, which copies share. A folder whose log was empty, or has been trimmed since the copy, still takes another.

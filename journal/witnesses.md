@@ -6,9 +6,9 @@ Models acting as testers found three faults at a80de10, on real nodes.
 
 | Case | What happened |
 | --- | --- |
-| `woken_phones_vouch_for_each_other` | 140 phones woke together beside a server that was 2 s late. In two runs 18 and 25 synced without its message. |
-| `synced_beside_recovering_server` | A phone synced without a confirmed message, beside a server that knew it had been restored |
-| `lone_server_delays_sync` | A server took its last neighbour's goodbye for a loss of touch, so each `Sync` took 10 s |
+| `sync/woken_phones_do_not_vouch_for_each_other` | 140 phones woke together beside a server that was 2 s late. In two runs 18 and 25 synced without its message. |
+| `sync/recovering_server_alone_ends_no_sync` | A phone synced without a confirmed message, beside a server that knew it had been restored |
+| `sync/lone_server_answers_promptly` | A server took its last neighbour's goodbye for a loss of touch, so each `Sync` took 10 s |
 
 The cause was one flag with two jobs. "A round has ended" let a member get on with its own work, and was also what it told its app and its neighbours.
 A round ended on any answer if all former neighbours were linked, and on three answers after 3 s otherwise. The fooled phone then vouched for the next.
@@ -29,7 +29,7 @@ Rounds end as before, so recoveries, first joins and give-ups did not change. `r
 | Never count it | Built. In a pair, the member that had everything failed its `Sync` for 40 s, and so did `restored_retry_duplicates` (real). Now it counts if the asker was a witness and has only lost links since. |
 | A recovering neighbour vetoes the 10 s | One stuck phone would fail everybody's `Sync`. Argued. |
 | Only the neighbour's own recovery ends the wait | Built. `skein chat --give-up` then hung for good beside a member whose damage nobody could mend. Now the asker's `GiveUp` ends it too. At first a new link undid that, in 1 run of 24. The link was dropped since the mesh had set a deadline in the past, which passed for a freeze. |
-| Only a goodbye leaves a server a witness | Built. A model acting as tester killed the last phone now and then, and every `Sync` took 10 s for good (`server_never_vouches_again`, real). Silence cannot show who has gone. So it now counts against a server only if another that looks like one fell silent too: public, and linked for 40 s. |
+| Only a goodbye leaves a server a witness | Built. A model acting as tester killed the last phone now and then, and every `Sync` took 10 s for good (`sync/server_vouches_again_after_fault`, real). Silence cannot show who has gone. So it now counts against a server only if another that looks like one fell silent too: public, and linked for 40 s. |
 | Any member outlasts a goodbye | A phone with no link cannot notice that it is cut off, and nobody may be able to dial it. Argued. |
 
 Two details were needed. Eight phones that have answered must not use up the round's eight places, or the server's new link is never asked.

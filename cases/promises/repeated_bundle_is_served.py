@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""As bugs/trimmed_text_in_kept_bundle, with a fifth member that keeps everything. It is off from before the carrier's bundles come until the messages
+"""As retention/trimmed_text_is_in_no_file, with a fifth member that keeps everything. It is off from before the carrier's bundles come until the messages
 that they repeat have expired at the reader, which is then the only other member online.
 Right: it gets all that the reader still has, and reports no gap for a message that it has had. A second argument is another program for that member."""
 import os, sys

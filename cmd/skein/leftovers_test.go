@@ -8,7 +8,7 @@ import (
 	. "kestrel.example/skein/internal/nodetest"
 )
 
-// cases/bugs/chat_leftovers_ignore_proxy.py goes through a real proxy.
+// cases/chat/leftovers_are_sent_through_proxy.py goes through a real proxy.
 func TestLeftoversAreNotSentRoundTheProxy(t *testing.T) {
 	t.Parallel()
 	chat, team := withLeftover(t, t.TempDir())

@@ -1,6 +1,6 @@
 # An answer was refused for good while the log was being cut
 
-**Found by** a model acting as tester, on real nodes: `cases/bugs/answer_refused_during_cut.py`.
+**Found by** a model acting as tester, on real nodes: `cases/order/answer_during_trim_is_retriable.py`.
 
 **How it showed.** For the 2 s of a cut on a slow disk, answers to a message that was in the log before and after got 409 `unknown_answer`.
 

@@ -12,14 +12,14 @@
   | Has come past this member's horizon, and has certainly never had it | Is `ErrUnknownAnswer`, unless another holds or recalls it |
   | Cannot tell, is behind, or is silent for 3 s | Was taken, and is now refused: see below |
 
-- **Tests.** `TestMemberThatTrimsAsksWhetherItHasHadAnOldQuestion` fails without the fix. `trimming_accepts_unknown_answer` and `answer_to_trimmed` both pass (real).
+- **Tests.** `TestMemberThatTrimsAsksWhetherItHasHadAnOldQuestion` fails without the fix. `order/unknown_answer_is_refused_while_trimming` and `answer_to_trimmed` both pass (real).
 - **Cost.** Such a send takes a round trip or a fetch, and 3 s beside a silent neighbour. A neighbour that was split from this member and has passed its horizon on another branch can cause a false refusal.
 - **A fault of the first fix,** found by a model acting as tester. Several answers to messages of one bundle fetched it several times, and all but the first arrival were listed in `Unverified` and passed on to the neighbours: 181 entries for 200 answers (real).
-  Settled inquiries also kept their places, which capped such answers at 28 a second. Now a settled inquiry still claims its bundle, and only open ones count. `TestAnsweringManyOldMessagesIsQuickAndReportsNothing` and `answers_fill_unverified` show it.
+  Settled inquiries also kept their places, which capped such answers at 28 a second. Now a settled inquiry still claims its bundle, and only open ones count. `TestAnsweringManyOldMessagesIsQuickAndReportsNothing` and `status/answers_are_not_listed_as_unverified` show it.
 
 ## Where nobody remembers
 
-If no neighbour remembered so far back, or there was no link, the answer was still taken on trust. `nobody_remembers_question` showed that (real).
+If no neighbour remembered so far back, or there was no link, the answer was still taken on trust. `order/answer_to_forgotten_question_is_refused` showed that (real).
 
 No member of bounded memory can decide it. Take a channel in which all have byte limits, and more messages than all their disks have bits. Two histories then leave the same disks, and some ID is in one and not in the other.
 In the one, the answer must be taken. In the other, that ID can be a question which an absent author has yet to send, and the answer must be refused. A Bloom filter only moves the horizon, and then errs too.

@@ -7,4 +7,4 @@
 - **Weighed.** Failing the `Discard` on any read error would keep a channel with a bad sector for good, and that is what `Discard` is offered for.
 - **Cost.** That `Discard` reads the key files once.
 - **Left.** Keys that only the log could prove are not salvaged: those of format 1, and those found again by their stamps and never retried. Nor are those whose two copies are both unreadable.
-- **Test.** `TestKeysOutlastTheDiscardOfAChannelThatIsSetAside` failed for all three files before the fix. The case `aside_discard_forgets_keys` passes.
+- **Test.** `TestKeysOutlastTheDiscardOfAChannelThatIsSetAside` failed for all three files before the fix. The case `retries/key_outlasts_discard_of_set_aside_channel` passes.

@@ -9,7 +9,7 @@
 
 ## Three more ways
 
-`attach_still_pushes_known_history` failed once at aa13b6f9. With six copies of it on one core, it failed in all 11 runs whose results we read (real).
+`pushes/attach_pushes_no_known_history` failed once at aa13b6f9. With six copies of it on one core, it failed in all 11 runs whose results we read (real).
 
 - **A wrong guess** was that copying had outlasted the 20 s. That is a real way, and gave 73 pushes on a simulated uplink of 25 KB/s, so the 20 s now count from the log's last growth. But a trace of the real runs showed 9 to 13 s left at every push.
 - **The cause there.** Each keeper had one more head than the phone: a bundle with no new message in it. The rule compared heads, so it took that for news.

@@ -5,5 +5,5 @@
 - **Cause.** Only the newest message was asked about.
 - **Fix.** After three unanswered queries the author also *glances* at doubling distances from the oldest open message. A glance is answered only if the message is there, and fetches nothing.
   Halving the distance every fourth try came first, and took 17 s in the case. Now it takes under 1 s (real, one run each).
-- **Tests.** `TestFrontOfABacklogIsConfirmedSoonAfterItArrives`, seen to fail before; case `backlog_not_confirmed`.
+- **Tests.** `TestFrontOfABacklogIsConfirmedSoonAfterItArrives`, seen to fail before; case `confirmation/backlog_is_confirmed_promptly`.
 - **Cost.** Up to 14 more queries with each retry to a neighbour that lags.

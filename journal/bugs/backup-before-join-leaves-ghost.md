@@ -7,4 +7,4 @@
 - **Tried.** A prototype had the restored folder replace the absent names with its key as it joined. The case passed (real). But the laptop of a phone that is set up that way is then replaced too, and if it comes back unseen, another member's retry posts twice:
   `TestBackupWaitsForTheOriginalOfADeviceThatJoinedByItself` failed (simulated). An exact name for the original would fail in the same way, since the laptop is the original. A wrong answer is worse than a wait.
 - **Fix.** A second device now takes `NewDevice`, so a member [replaces a name of its own device when it first hears of it](../ids-and-origins.md#devices-took-the-place-of-origins).
-- **Tests.** `TestCopyFromBeforeAJoinReplacesItsEarlierSelf` fails without that. Case `backup_before_join_leaves_ghost`. A backup from after the join has no such trouble.
+- **Tests.** `TestCopyFromBeforeAJoinReplacesItsEarlierSelf` fails without that. Case `restores/ends_for_backup_from_before_join`. A backup from after the join has no such trouble.

@@ -1,6 +1,6 @@
 # A backup left out the whole records after damage
 
-**Found by** a model acting as tester, on real nodes: `cases/bugs/backup_drops_records_after_damage.py`.
+**Found by** a model acting as tester, on real nodes: `cases/backups/holds_records_after_damage.py`.
 
 **How it showed.** A node started on a full disk with two bad sectors, and was moved by `skein backup`. The backup succeeded, with 3 of 40 messages. A plain copy gave 36.
 

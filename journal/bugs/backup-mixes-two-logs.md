@@ -13,6 +13,6 @@
 | Open all files at the start | A node holds at most about 128 |
 
 - **Kept as it is.** A file that cannot be read, in a channel that is set aside, still fails the backup. Leaving it out would replace the last backup that has that file with one that lacks it.
-- **A slip.** On a busy node the file that was being copied lost its descriptor, and was opened again by its old name. A new tester found that (`busy_backup_fails_on_discard`). It now follows the move: `TestBusyNodesBackupOutlastsTheDeletionOfTheLogThatItReads`.
-- **Tests.** `TestBackupHoldsAChannelThatIsDiscardedWhileItRuns`, `TestBackupFailsIfItsNodeCloses`; case `backup_mixes_two_logs`.
+- **A slip.** On a busy node the file that was being copied lost its descriptor, and was opened again by its old name. A new tester found that (`backups/outlasts_discard_on_busy_node`). It now follows the move: `TestBusyNodesBackupOutlastsTheDeletionOfTheLogThatItReads`.
+- **Tests.** `TestBackupHoldsAChannelThatIsDiscardedWhileItRuns`, `TestBackupFailsIfItsNodeCloses`; case `backups/is_consistent_when_log_is_replaced`.
 - **Cost.** A second backup waits for the first. A deleted channel's text stays on disk until the running backup ends. On Windows, deleting the very file that is being copied fails, as before (not run).

@@ -7,7 +7,7 @@
   That chain's earlier messages are [in doubt](../keys-in-doubt.md). So is whatever lacks the folder's [branch number](past-trial-spoils-retry.md) once it has met a copy.
 - **The same mistake elsewhere.** The date alone made another device of a folder's own past if the old clock was ahead, and a retry then posted twice. That now takes a rival too. Folders of format 1 still go by the date.
 - **Rejected.** A new salt when two copies meet. A backup from before that would no longer know its own later messages.
-- **Tests.** `TestCopyThatRunsBesideItsOriginalHasKeysOfItsOwn` and `TestFastClockMakesNoOtherDeviceOfAFoldersOwnPast` fail without it. Cases `branched_copy_shares_keys`, `fast_clock_makes_false_twin`.
+- **Tests.** `TestCopyThatRunsBesideItsOriginalHasKeysOfItsOwn` and `TestFastClockMakesNoOtherDeviceOfAFoldersOwnPast` fail without it. Cases `devices/branched_copy_has_own_keys`, `retries/key_outlasts_fast_clock`.
 - **Cost.** Once two copies have run together, a retry on the other is a new message.
 - **Left.** A copy still shares the keys of what the other wrote before it could know of that one: before it was restored, or while the two were never linked or running together. It has the same files and messages as a folder whose original is dead, which must know those keys.
   `TestCopyThatNeverRunsBesideItsOriginal` shows it.

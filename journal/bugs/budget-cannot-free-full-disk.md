@@ -1,6 +1,6 @@
 # A budget that was set on a full disk could free nothing
 
-- **Found by** a model acting as tester, on real nodes (`cases/bugs/budget_cannot_free_full_disk.py`).
+- **Found by** a model acting as tester, on real nodes (`cases/disk_full/budget_frees_room.py`).
 - **How it showed.** Eight channels of 5 MB filled a volume. A budget of 24 MB was accepted, nothing was trimmed, and sends gave 507 until room was made from outside. Nothing was lost.
 - **Cause.** Each log was one segment, of which only the front had to go. The rest is copied first, which took 2.6 MB, and the reserve had an eighth of one log at most.
 - **Fix.** The reserve covers the copy of a segment, whether or not a limit is set yet.

@@ -11,6 +11,6 @@
   - Taking every published message for a new one, which needs no clock. An old phone that is switched on again publishes its outbox in the same way, and a retry would post twice.
   - Going by the message's height. In a quiet channel that outbox is at the top too.
   - Bounding the lag for all authors. Readers remember 256 bursts, which would then cover less.
-- **Tests.** `TestCopySeesItsOriginalWriteInABurstOrAStream`, `TestCopyKnowsWhatItsOriginalWroteWhileItRecovered` and `TestPlainCopyThatRunsBesideItsOriginalLosesNoSend` fail without it. `TestQuickRestoreAfterAFastClockKeepsTheKeys` guards the other side. Case `burst_hides_running_copy`.
+- **Tests.** `TestCopySeesItsOriginalWriteInABurstOrAStream`, `TestCopyKnowsWhatItsOriginalWroteWhileItRecovered` and `TestPlainCopyThatRunsBesideItsOriginalLosesNoSend` fail without it. `TestQuickRestoreAfterAFastClockKeepsTheKeys` guards the other side. Case `devices/running_copy_is_noticed_during_burst`.
 - **Cost.** Such a folder's keyed messages take 6 bytes more in a stream, and begin a burst every 10 s. A retry of a message that an old phone publishes after the new one's recovery is refused, where it got the ID.
   A send that is like the other device's is still refused if that one's clock is far behind, or if it runs an earlier release and never pauses.

@@ -5,7 +5,7 @@
 - **Cause.** Retention kept what the member's unconfirmed messages cite, and its unproven bundles, but not what those bundles cite. A message of an author that lags cites far back.
 - **Fix.** Before a trim the store follows its heads, and the cites of unconfirmed messages, through its own unproven bundles, and keeps the earliest record that each cites. If that holds up the trim, it asks for a proof at once. It reads the log for that, so a restart loses nothing.
 - **Rejected.** Noting the cites as a bundle is packed, which a restart forgets. The least cited height, by which one very old cite would keep the whole log.
-- **Tests.** `TestTrimKeepsWhatAnUnprovenBundleCites` fails without the fix. Case `cut_off_carrier_trims_cites`. One row of `TestTrimStopsWhereItIsTold` had demanded that such a cite be trimmed, and now demands the opposite.
+- **Tests.** `TestTrimKeepsWhatAnUnprovenBundleCites` fails without the fix. Case `gaps/cut_off_batcher_keeps_parents`. One row of `TestTrimStopsWhereItIsTold` had demanded that such a cite be trimmed, and now demands the opposite.
 - **Cost.** A carrier that is cut off keeps its log from the earliest such cite on, past its limit, until a neighbour is back.
 
 ## It came back

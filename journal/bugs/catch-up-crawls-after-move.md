@@ -1,6 +1,6 @@
 # A catch-up crawled for good once its path had grown longer
 
-- **Found by** a model acting as tester, at a80de10, on real nodes with delay. Case `catch_up_crawls_after_move`.
+- **Found by** a model acting as tester, at a80de10, on real nodes with delay. Case `catch_up/fast_after_address_change`.
 - **Cause.** A history window follows the delay above the least that it has seen, and never forgot that least. A longer route passed for a queue, so the window stayed at two pieces for the life of the link.
 - **The kind** is wider than the case: no address need change, and 80 ms more is enough.
 

@@ -5,4 +5,4 @@
 - **Cause.** After an Enter the chat moves up and erases the typed line. A message that was written between the two was erased in its place.
 - **Fix.** Output waits while the editor handles a key, up to the end of the erasing.
 - **Cost.** None that can be seen.
-- **Test.** `TestMessageThatArrivesWithAnEnterIsNotErased` failed without the lock. The case `chat_erases_shown_message` passes.
+- **Test.** `TestMessageThatArrivesWithAnEnterIsNotErased` failed without the lock. The case `chat/terminal_keeps_every_shown_message` passes.

@@ -5,5 +5,5 @@
 - **Cause.** The signal was taken for the end of the input, and it cancelled a `Send` whose commit was under way.
 - **Fix.** An attempt that has begun finishes. After a signal, a line that waits in the pipe makes the chat exit 1 with "line N was not sent, nor any after it". Only a definite refusal is called "not sent"; after any other error the line "may have been saved".
 - **A wrong guess.** We first failed every pipe whose input had not ended. An existing test showed that an idle pipe, with all its lines confirmed, exits 0 at a signal, and programs may rely on that. The chat now waits 1 s for a line to show.
-- **Tests.** `TestInterruptedPipeSaysWhereItStopped`, `TestPipeThatIsInterruptedBeforeItsFirstLineFails`; cases `chat_exit_0_with_nothing_sent` and `chat_unsent_line_is_sent`.
+- **Tests.** `TestInterruptedPipeSaysWhereItStopped`, `TestPipeThatIsInterruptedBeforeItsFirstLineFails`; cases `chat/exits_0_only_if_line_is_confirmed` and `chat/line_called_unsent_is_not_sent`.
 - **Cost.** An idle pipe takes 1 s longer to stop, and one that waits for a recovery up to 10 s. A second signal ends it at once.

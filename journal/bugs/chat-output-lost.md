@@ -4,5 +4,5 @@
 - **How it showed.** An export to a full disk exited 0 in 56 of 200 runs (real).
 - **Cause.** The writer's error was read before the writer had ended.
 - **Fix.** It is read afterwards.
-- **Tests.** `TestOutputThatFailsAtTheEndFailsTheChat`; case `chat_exit_0_with_output_lost`, now 0 of 200.
+- **Tests.** `TestOutputThatFailsAtTheEndFailsTheChat`; case `chat/exits_1_if_output_is_lost`, now 0 of 200.
 - **Cost.** None.

@@ -1,6 +1,6 @@
 # The chat quit with a removal unsent
 
-- **Found by** a model acting as tester, at bd7c819 (`cases/bugs/chat_quits_with_unsent_removal.py`).
+- **Found by** a model acting as tester, at bd7c819 (`cases/chat/unsent_redaction_is_awaited_or_reported.py`).
 - **How it showed** (real). `/remove` in an outage of 3 s said "done", `/quit` exited at once, and the others kept the text.
 - **Cause.** The exit went by `Status.Outbox`, which counts no records.
 - **Fix.** The exit, and the sending of other folders' leftovers, go by `Status.Owed`.

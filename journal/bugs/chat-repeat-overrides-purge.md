@@ -1,6 +1,6 @@
 # A second /purge said "done" with posts left
 
-- **Found by** a model acting as tester, at bd7c819 (`cases/bugs/chat_second_purge_says_done.py`).
+- **Found by** a model acting as tester, at bd7c819 (`cases/chat/second_purge_erases_before_it_says_done.py`).
 - **How it showed** (real). Nine of ten posts kept their text.
 - **Cause.** Any second command about a key got `Keep()`, which skips the sync and hides `ErrPartial`. So a `/ban` after a failed mute was forced too.
 - **Fix.** `/purge` never overrides. The others do only if the same command meets `ErrPartial` twice.

@@ -1,6 +1,6 @@
 # A clock that was ahead emptied a log with an age limit
 
-- **Found by** models acting as testers (`cases/bugs/clock_ahead_at_start_trims.py`). That case restarts the process, and was cured by storing the boot's name. A model that then read the code for the same kind of fault found the three below, and showed them in tests only.
+- **Found by** models acting as testers (`cases/retention/fast_clock_at_start_trims_nothing.py`). That case restarts the process, and was cured by storing the boot's name. A model that then read the code for the same kind of fault found the three below, and showed them in tests only.
 
 | The clock | Cause | Fix |
 | --- | --- | --- |

@@ -9,7 +9,7 @@
 - **Fix.** If a new message cites a covered, lone one that has no date, and a neighbour's log is whole that far down, its cites are followed too, as they were for a head or a run. On a forked branch that reaches the ancestors which the cut does not cover, and those are delivered first.
 - **A first fix did harm.** It stored the height of such a message, and marked all that was lower and not dated later. Drawn seed 20050 at size 3 then had 49 needless marks with no copied folder at all: in a busy channel few messages have dates, and absent authors are low. It was taken back.
 - **So did a second.** It followed every such message that the cut did not name. A model acting as tester showed that in a quiet channel an old cite then stalled the member for 33 s and gave it a gap, or brought 258 old messages. Authors keep only what they cite themselves.
-- **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix, and `TestOldCiteCostsAMemberFromNowOneFetch` without either condition. Cases `upgrade_format2_clone_reorders` (3 of 3 runs) and `old_cite_stalls_from_now`.
+- **Tests.** `TestMemberFromNowGetsWhatACopiedFoldersMessageFollows` fails without the fix, and `TestOldCiteCostsAMemberFromNowOneFetch` without either condition. Cases `upgrade/format2_clone_keeps_order` (3 of 3 runs) and `from_now/reference_to_old_message_stalls_nothing`.
 - **Cost.** An undated old cite brings its own cites too, marked late, and up to 256 messages of its author's run.
 - **A second wrong turn,** found by a model that drew `TestOldCiteCostsAMemberFromNowOneFetch` anew. We had followed the cites if a neighbour's log was whole from their height. Its trimmed, undated form then failed for 9 of the seed offsets 0 to 23 (simulated): seven brought 6 to 9 late messages, and two stalled for 35 s and reported a gap.
   Only the first cite was checked, and the run was followed on to where that neighbour's log ended. Now the neighbour must have trimmed nothing, and all of offsets 0 to 47 pass. The test has two of those seeds.

@@ -1,6 +1,6 @@
 # On a full disk, confirmed messages went back to saved
 
-**Found by** a model acting as tester, on real nodes: `cases/bugs/confirmed_back_to_saved.py`.
+**Found by** a model acting as tester, on real nodes: `cases/confirmation/confirmed_stays_confirmed.py`.
 
 **How it showed.** The receipts for 600 messages came while the disk was full. After a clean restart, 587 of them were `saved` again.
 

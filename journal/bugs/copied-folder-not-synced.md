@@ -1,6 +1,6 @@
 # A power loss soon after a copy or a restore lost saved messages
 
-- **Found by** a model acting as tester, on real nodes with ext4 (`cases/bugs/copied_folder_not_synced.py`).
+- **Found by** a model acting as tester, on real nodes with ext4 (`cases/devices/copied_folder_is_synced_to_disk.py`).
 - **How it showed.** A folder was copied with `cp -a`, or unpacked from a backup. The node saved ten messages and lost power 3 s later. `key` and the settings were empty, and it never started again.
 - **Cause.** A start synced only the last segment and the outbox. It took all else that the system's cache showed for durable.
 - **Fix.** `folder.Settle` syncs every file and folder of the node before a start reads any, 32 at a time.

@@ -4,5 +4,5 @@
 - **How it showed.** Two folders were lost, and one was put back from a copy made before its first run. Nothing was stuck, and a Sync lacked a kept message (real, 3 of 3).
 - **Cause.** `keeper init` stored no time of birth, so the first start skipped the check for a copy.
 - **Fix.** It stores one.
-- **Tests.** `TestACopyOfAKeepersNewFolderIsNotWhole` fails without the fix. `copy_after_init_counts_as_whole` passes (real).
+- **Tests.** `TestACopyOfAKeepersNewFolderIsNotWhole` fails without the fix. `keepers/copy_of_new_folder_is_not_ready` passes (real).
 - **Cost.** A new fleet whose folders were copied into place needs `accept-loss` once.

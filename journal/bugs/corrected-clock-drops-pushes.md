@@ -1,6 +1,6 @@
 # Setting a keeper's clock dropped pushes
 
-- **Found by** a model acting as tester, at bd7c819 (`cases/bugs/keeper_clock_set_back_drops_pushes.py`).
+- **Found by** a model acting as tester, at bd7c819 (`cases/pushes/go_on_after_keepers_clock_is_set_back.py`).
 - **How it showed** (real). After a clock was set back five minutes, 2 or 3 of 12 channels got no push. A step of two hours ahead did the same to a message that waited for its sweep (scripted).
 - **Cause.** What a subscriber was owed, and a message's age, went by the wall clock alone.
 - **Fix.** A subscriber is also owed all that follows its place in the log. The steady clock bounds the age of what is new.

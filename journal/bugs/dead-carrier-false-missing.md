@@ -5,7 +5,7 @@
 - **Cause.** The carrier had named a packed bundle that never got out. Its messages came in other bundles, so that ID never did.
 - **Fix.** An answer marks its highest packed heads, and names up to six of their last messages. While the link lasts the heads are waited for, and after it those messages.
 - **Rejected.** Naming every message of such bundles: in a fast stream the pages of an answer would never end.
-- **Tests.** `TestADeadCarriersLastBundleIsNotMissing`, `TestAPackedHeadWhoseHolderHasGoneIsOwedAsItsLastMessages`; case `dead_carrier_leaves_false_missing`.
+- **Tests.** `TestADeadCarriersLastBundleIsNotMissing`, `TestAPackedHeadWhoseHolderHasGoneIsOwedAsItsLastMessages`; case `gaps/dead_batcher_leaves_nothing_missing`.
 - **Cost.** Up to 150 bytes and six reads of the log for an answer. If a neighbour goes during a round, `Sync` can end without a message that only its unsent bundles held, that none of the six follows, and whose author does not answer. That author still has it unconfirmed.
 
 ## A second cause

@@ -4,5 +4,5 @@
 - **How it showed.** A waking moderator redacted a demoted moderator's post, and got 204 (real).
 - **Cause.** The Redact did not name the demotion, which the node had not heard of.
 - **Fix.** A moderator that lacks a post syncs first. If it still lacks it, and knows another moderator, the call redacts and fails with `ErrPartial`.
-- **Tests.** `TestARedactionFindsOutWhoWroteAPostThatItLacks`; case `early_redaction_erases_nothing`.
+- **Tests.** `TestARedactionFindsOutWhoWroteAPostThatItLacks`; case `redaction/early_call_erases_or_fails`.
 - **Cost.** Offline, such a call takes 4 s.

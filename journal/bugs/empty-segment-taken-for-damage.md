@@ -1,6 +1,6 @@
 # A segment that a full disk left empty was taken for damage
 
-**Found by** a model acting as tester, on real nodes, within half an hour of the change that caused it: `cases/bugs/full_disk_taken_for_damage.py`.
+**Found by** a model acting as tester, on real nodes, within half an hour of the change that caused it: `cases/disk_full/is_not_taken_for_damage.py`.
 
 **How it showed.** After a full disk and a clean restart, a node said that damage had cut its log. One that had once been restored then refused sends while any member was off.
 

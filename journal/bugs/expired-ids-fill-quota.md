@@ -1,6 +1,6 @@
 # A channel with an empty log was full for good
 
-- **Found by** a model acting as tester (`cases/bugs/expired_ids_fill_quota_for_good.py`).
+- **Found by** a model acting as tester (`cases/quotas/expired_ids_take_no_room.py`).
 - **How it showed** (real). With `--channel-bytes 100KB` and an age limit, nothing was kept after 1,950 short messages, though all had expired.
 - **Cause.** The record of expired IDs counted against quotas. It grows to 16 MiB, and retention never shrinks it.
 - **Fix.** It counts against no channel's or account's quota, and against at most half of `--disk`.

@@ -1,6 +1,6 @@
 # One bad first sector took a whole file with it
 
-**Found by** two models acting as testers, on real nodes: `cases/bugs/first_sector_of_log.py` and `outbox_first_sector.py`.
+**Found by** two models acting as testers, on real nodes: `cases/disk_damage/log_outlasts_its_first_sector.py` and `disk_damage/outbox_outlasts_its_first_sector.py`.
 
 **How it showed.** With the first 512 bytes of the last segment zeroed, a start deleted the file, and 20 confirmed messages that were whole in it.
 With the same sector of `outbox` zeroed after a power loss, 20 saved messages were never sent. Neither loss was reported.

@@ -7,7 +7,7 @@
   the key is a backup's last file, so its absence proves that more is absent. A backup now begins with a channel's settings, so every cut leaves that mark.
 - **A wrong guess.** We first counted a bare `log/` as a channel too. The lab preloads logs before a key exists, and a log without settings is no channel, so the order of the backup changed instead.
   A backup of format 3 or earlier that is cut within its first log therefore still opens, as a node in no channel.
-- **Tests.** `TestFolderThatHasLostItsKeyDrawsNoNewOne`, `TestLinkToAKeyThatIsOutOfReachStays`, `TestBackupThatIsCutBetweenTwoFilesDoesNotOpen`; cases `key_out_of_reach` and `partial_archive_takes_new_key`.
+- **Tests.** `TestFolderThatHasLostItsKeyDrawsNoNewOne`, `TestLinkToAKeyThatIsOutOfReachStays`, `TestBackupThatIsCutBetweenTwoFilesDoesNotOpen`; cases `api/unreachable_key_is_not_replaced` and `backups/partial_archive_is_refused`.
 - **Cost.** A folder that has lost its key for good no longer starts by itself.
 
 ## It still took any key that the app gave

@@ -7,7 +7,7 @@
   To return the old ID loses a message in one, and to send posts twice in the other. Only a refusal is right in both.
 - **Fix.** A folder of format 1 notes the last 256 such messages that come from other members after its upgrade. The first unknown key with the text of one is refused for good, with that message's ID. Other keys are sent.
 - **Rejected.** Refusing every key. A second device from that time gets such messages too, and could never say "ok" again.
-- **Tests.** `TestCopyOfFormat1RefusesARetryWhoseKeyItCannotKnow` fails without it. Case `upgrade_copy_posts_twice`.
+- **Tests.** `TestCopyOfFormat1RefusesARetryWhoseKeyItCannotKnow` fails without it. Case `upgrade/format1_copy_posts_once`.
 - **Cost.** Such a second device has one send refused for each of those texts that it repeats.
 - **Left.** The refusal is not the promised ID, so `upgrade_copy_forgets_first_keys` is an expected failure. If the app sends that text under a new key before it retries the old one, the retry posts twice: `TestCopyOfFormat1ThatWritesTheSameTextBeforeItsRetry`. So it does for a message older than those 256.
 

@@ -11,7 +11,7 @@
 - **The last fix.** A third answer, [doubt](../keys-in-doubt.md), which refuses the send and names the message. Unsalted stamps under the mark zero are in doubt too, since every device made the same.
   The doubt ends once the folder has seen that mark write while it was running itself: a folder is put back only between two runs. That goes by the message's date, so a clock can turn a refusal into a send, and never into a lost one.
 - **Tried first.** Knowing the other device by a link to it. In the first run after the upgrade both have one member ID, and in a large channel they seldom meet.
-- **Tests.** `TestDevicesOfFormat1WithALimitLoseNoSendThatIsAlike` and `TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies` fail without it. Cases `upgrade_devices_share_keys`, `upgrade_trimming_devices_share_keys`.
+- **Tests.** `TestDevicesOfFormat1WithALimitLoseNoSendThatIsAlike` and `TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies` fail without it. Cases `upgrade/format1_devices_have_own_keys`, `upgrade/format1_trimming_devices_have_own_keys`.
 - **Cost.** A copy of such a folder from before the upgrade gets `ErrKeyReused` for a retry, in place of the ID, if the log's start had moved by the upgrade. So does a device for a send that is like another's, until it has seen that one write.
 - **Left.** A plain copy of format 1 whose log was empty has another salt, and does not know it unless it has a limit or learns that it is a copy.
 

@@ -6,6 +6,6 @@
 - **Fix.** All that was trimmed is among the ancestors of a few IDs, which the first start notes. A neighbour whose log took a message after all of those proves that it is none of their ancestors. Two frames ask and answer that, and the message is then delivered in order, unmarked.
 - **Rejected.** Delivering whatever its author still asks receipts for, since the last messages before a cut-off have often arrived and would come twice.
   Noting the log's own heads, since a neighbour gets the member's own unsent messages too late to vouch.
-- **Tests.** `TestMemberThatTrimmedInFormat1GetsWhatWasUnsentThenAndNothingTwice`, on folders that cbd3bc4 wrote; `TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor`; case `upgrade_skips_unsent`.
+- **Tests.** `TestMemberThatTrimmedInFormat1GetsWhatWasUnsentThenAndNothingTwice`, on folders that cbd3bc4 wrote; `TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor`; case `upgrade/format1_unsent_messages_arrive`.
 - **Cost.** Such a bundle waits for a round trip, or up to 10 s while a member is absent.
 - **Left.** With no neighbour that kept that history, nobody can tell, and the messages are reported and not delivered.

@@ -1,6 +1,6 @@
 # A full disk stopped retention for good
 
-- **Found by** a model acting as tester, at c127f9f (`cases/bugs/full_disk_never_expires.py`).
+- **Found by** a model acting as tester, at c127f9f (`cases/disk_full/messages_still_expire.py`).
 - **How it showed.** A burst filled the volume of a member that keeps 20 s. After 100 s and a restart nothing had expired, and sends and a new budget gave 507.
 - **Cause.** A trim seals the segment and records its IDs before it deletes, and both take room.
 - **Fix.** A node keeps one file, `reserve`, as large as its neediest channel wants: an index, the IDs and the small files. No record or message is taken while that file is short.

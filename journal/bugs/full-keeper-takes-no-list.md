@@ -4,5 +4,5 @@
 - **How it showed.** `fleet set --retain-bytes` never took effect on full volumes (real).
 - **Cause.** A list takes effect once it is stored, and that write did not borrow the reserve.
 - **Fix.** It does.
-- **Tests.** `TestAFullKeeperBorrowsRoomForANewList` fails without the fix. `full_keepers_take_no_list` passes (real).
+- **Tests.** `TestAFullKeeperBorrowsRoomForANewList` fails without the fix. `quotas/full_keepers_take_new_list` passes (real).
 - **Cost.** None.

@@ -1,6 +1,6 @@
 # An author that filled its disk while cut off never confirmed or sent again
 
-- **Found by** a model acting as tester, on real nodes (`cases/bugs/full_outbox_never_confirms.py`).
+- **Found by** a model acting as tester, on real nodes (`cases/disk_full/full_outbox_is_confirmed.py`).
 - **How it showed.** The other member got all 1,178 messages. The author kept 1,021 in its outbox, and each send gave 507, also after a restart.
   The outbox's new copies of packed bundles made it worse: an author with 6 MB free filled the disk by itself, which c127f9f does not.
 - **Cause.** A message was saved if its three copies in the outbox fitted. It can be confirmed only once it is in the log, and nothing kept room for that.

@@ -1,6 +1,6 @@
 # GiveUp destroyed saved messages that were whole
 
-**Found by** a model acting as tester, on real nodes: `cases/bugs/give_up_drops_later_saved.py` and `give_up_splits_author_from_channel.py`.
+**Found by** a model acting as tester, on real nodes: `cases/gaps/giving_up_keeps_later_saved_messages.py` and `gaps/author_stays_in_channel_after_giving_up.py`.
 
 **How it showed.** Every copy of one unsent message was damaged. When its author gave that up, the whole messages after it were discarded too. If neighbours had them parked,
 they delivered what the author called lost, and a retry under the freed key posted twice.

@@ -28,7 +28,7 @@ Nor does the late mark: it tells an app that has asked for it about a reorder, a
 | As it is | Fails | Q, F, W | |
 | W cites only what does not rest on Q | Passes | W, Q, F, with no mark and no gap | 2: the reply is above what it answers |
 | X gives Q up too, once its own search has failed and a neighbour that has given Q up has written | Passes | F, W, Q marked late, and a gap | 2: one member's app reorders the channel for all, in a partition of about a minute |
-| `GiveUp` takes effect only once all neighbours have given up too | Passes | W, Q, F, and M does not have F when it writes | 1. It also fails `give_up_drops_later_saved`, where each of two members waits for the other. |
+| `GiveUp` takes effect only once all neighbours have given up too | Passes | W, Q, F, and M does not have F when it writes | 1. It also fails `gaps/giving_up_keeps_later_saved_messages`, where each of two members waits for the other. |
 
 These were not built:
 

@@ -13,7 +13,7 @@
 | Apply a lone part after a timeout | Not built. A slow line looks like a lost part, and a phone that restarts often would never agree. |
 | A mark, and a lone part counts once a source offers it a second time with nothing further | Chosen. The second offer rules out a source that got both parts in the middle of its listing. |
 
-- **Tests,** seen to fail before: `TestAVisitBringsALongMuteAllAtOnce`, `TestALinkBringsALongMuteAllAtOnce`, `TestAForgedPartDoesNotCompleteAMute`, `TestACrashDoesNotLeaveHalfOfAReceivedMute`; case `half_of_mute_voids_kept_posts`. `TestHalfOfAMuteCountsIfItsSourceHasNoMore` guards the agreement.
+- **Tests,** seen to fail before: `TestAVisitBringsALongMuteAllAtOnce`, `TestALinkBringsALongMuteAllAtOnce`, `TestAForgedPartDoesNotCompleteAMute`, `TestACrashDoesNotLeaveHalfOfAReceivedMute`; case `moderation/half_received_mute_voids_nothing`. `TestHalfOfAMuteCountsIfItsSourceHasNoMore` guards the agreement.
 - **Beside aa13b6f9** (real, one run each). With keepers of that release, no kept post was void at a new reader. A reader of that release called some void for 0.9 s, and then agreed.
 - **Cost.** Such a mute takes effect only when its last part has come, and a restart loses the pending parts. Each part's signature is checked twice.
 - **Left.** An earlier release signs parts with no mark, applies each part alone, and can pass a lone part on. Past 32 MiB of pending parts, further ones count at once.

@@ -1,13 +1,13 @@
 # A leaver handed the last copy to a member with a disk budget
 
-- **Found by** a model acting as tester, at 00d65edb (`cases/bugs/heir_with_budget_trims_last_copy.py`).
+- **Found by** a model acting as tester, at 00d65edb (`cases/leaving/history_outlasts_successors_budget.py`).
 - **How it showed** (real). The heir's budget trimmed a confirmed message, and a member that had been away never got it.
 - **Cause.** [An heir names its limits](heir-trims-last-copy.md), but left out its node's budget.
-- **Fix.** It names an equal share of the budget as a byte limit. My first version named all of it, so an heir with the leaver's budget and more channels passed (`heir_shares_budget_with_other_channels`, found by a model that tested it).
+- **Fix.** It names an equal share of the budget as a byte limit. My first version named all of it, so an heir with the leaver's budget and more channels passed (`leaving/history_outlasts_successors_shared_budget`, found by a model that tested it).
 - **Test.** Seen to fail before: `TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway`.
 - **Cost,** by the code. A leaver with no limit waits for absent members if all its neighbours have budgets.
-- **My second version** used the equal share on both sides, so a leaver with empty channels took a tighter heir (`leaver_in_many_channels_takes_tighter_heir`, found by another model). One number cannot stand for a share that varies: the heir's least is now compared with the leaver's most.
-- **That third version** let no phone inherit from one with the same budget, so in a crowd no `Leave` ended (`equal_budgets_never_finish_leaving`). A leaver with a budget now asks for at most 8 MiB, or four times its log. That is a judgement, not a proof: such an heir can trim what the leaver would still have kept.
+- **My second version** used the equal share on both sides, so a leaver with empty channels took a tighter heir (`leaving/history_outlasts_leaver_in_many_channels`, found by another model). One number cannot stand for a share that varies: the heir's least is now compared with the leaver's most.
+- **That third version** let no phone inherit from one with the same budget, so in a crowd no `Leave` ended (`leaving/ends_in_crowd_with_equal_budgets`). A leaver with a budget now asks for at most 8 MiB, or four times its log. That is a judgement, not a proof: such an heir can trim what the leaver would still have kept.
 - **The rule that was wrong** in all four was to name one number for room that has two ends. A budget of 10 MB inherited from one of 1,000 (simulated).
   An heir now names its equal share and its whole budget, and neither may be less than the leaver's. The room for the log to grow is asked on top, and no longer in their place.
   `TestAnHeirHasNoSmallerBudgetOrShareThanItsLeaver` was seen to fail before.

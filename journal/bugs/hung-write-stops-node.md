@@ -1,6 +1,6 @@
 # An append that hung stopped the whole node
 
-- **Found by** a model reading the code. On real nodes, `cases/bugs/hung_write_stops_node.py` shows it for one file, `frozen_volume_stops_node.py` for a volume under `fsfreeze`, and `hung_read_stops_node.py` for a read.
+- **Found by** a model reading the code. On real nodes, `cases/disk_slow/node_answers_while_write_hangs.py` shows it for one file, `disk_slow/node_answers_on_frozen_volume.py` for a volume under `fsfreeze`, and `disk_slow/node_answers_while_read_hangs.py` for a read.
 - **How it showed.** One write to one channel's log was held up. After 15 s the node answered neither a status nor a page of another channel. No answer was wrong.
 - **Cause.** Only syncs run [away from the node's mutex](../syncs-off-the-mutex.md). Reads, appends and renames run under it.
 - **Fix.** A layer on the disk, `disk/patient`, gives up an append after 10 s. To the store that is a write that failed with no effect, which it already handles.

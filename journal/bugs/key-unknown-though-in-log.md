@@ -8,5 +8,5 @@
 - **The same mistake elsewhere.** A key table that lost a page in both copies forgot those keys; the log is now listed again. A failed read of a table refuses the bundle, where it left the message unlisted. A seal no longer vouches for rows that were not written.
   A search ends at the first empty turn, and tables expire oldest first, so listing a later turn writes the earlier ones again.
 - **Tests.** The five in `internal/store/stray_test.go` fail without it. With no message listed, 3 of 300 drawn seeds fail (simulated).
-  Cases `older_copy_forgets_keys`, `old_folder_after_move`, `kill_during_recovery`, `keys_behind_16_mib`, `colliding_stamps_post_twice`.
+  Cases `retries/key_returns_to_older_copy`, `retries/key_is_known_to_old_folder_after_move`, `retries/key_outlasts_kill_during_recovery`, `retries/key_is_recovered_behind_16_mib`, `retries/keys_with_colliding_stamps_stay_apart`.
 - **Cost.** A row of 68 bytes, twice, for each message of another device with the same key. A start that finds no whole outbox reads the whole log. Listing a log again while the node runs holds its rows in memory until commits have written them.

@@ -1,6 +1,6 @@
 # Idempotency keys took a disk budget to over four times its size
 
-- **Found by** a model acting as tester, at c127f9f (`cases/bugs/keys_exceed_disk_budget.py`).
+- **Found by** a model acting as tester, at c127f9f (`cases/retention/keys_fit_the_disk_budget.py`).
 - **How it showed.** Four channels with 15,000 keyed sends each took 9.3 MB of a budget of 2 MB.
 - **Cause.** The last 10,000 keys of each channel outlived their messages, whatever the budget. They take 1.6 MB or more, and the budget could squeeze only the log.
 - **Fix.** Keys of trimmed messages go, oldest first, while the keys and the record of trimmed IDs take over half of a channel's share. The last 256 stay, and so does every key whose message is in the log.

@@ -8,10 +8,10 @@
   Keys of unconfirmed messages are not kept: nobody may have those, and their retry must be sent.
 - **The same mistake elsewhere.** `Leave` forgot the key of `CreateOnce`, so after a `Join` its retry made a second channel. A hash of it is kept too. A channel that the key has created meanwhile goes first.
 - **A gap in that fix,** found by another model acting as tester: keys that a restored folder knew only by their stamps were not kept. A key is now stored once a retry has proved it.
-  The last 1,024 other such messages are kept by nonce and payload, which proves nothing, so their retries are [refused](../keys-in-doubt.md). `TestKeysThatARestoreHadLostOutlastLeaving` fails without it; case `leave_drops_recovered_keys`.
+  The last 1,024 other such messages are kept by nonce and payload, which proves nothing, so their retries are [refused](../keys-in-doubt.md). `TestKeysThatARestoreHadLostOutlastLeaving` fails without it; case `retries/recovered_key_outlasts_leave`.
   That such a retry does not return the first ID is open: `TestRetryOfAKeyThatARestoreHadLostAfterJoiningAgainFromNow` is expected to fail.
 - **Tests.** `TestKeysOutlastLeavingAlthoughTheirMessagesDoNotComeBack` and `TestKeyOfAChannelOutlastsLeavingAndJoiningIt` fail without it. `TestRetryOfAMessageThatWasDiscardedUnsentIsSent` and `TestKeptKeysAreThoseOfTheLastConfirmedMessages` guard it.
-  Cases `from_now_rejoin_forgets_keys`, `rejoin_misses_absent_leaver`.
+  Cases `retries/key_outlasts_rejoin_from_now`, `rejoining/waits_for_absent_leaver`.
 - **Cost.** 320 bytes of disk for each key, so up to 3.2 MB for a channel that was left, outside the disk budget. Leaving reads the newest key tables, and sets the channel aside if it cannot.
 - **Left.** After a join from now, a key is unknown if its message was unconfirmed at a `Discard`, or is older than those kept. `TestRetryOfAMessageThatHadSpreadUnconfirmedAtADiscard` shows the first, and is expected to fail.
 

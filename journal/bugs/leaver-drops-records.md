@@ -4,5 +4,5 @@
 - **How it showed.** It redacted, banned and left with no signal. Its network came back after 2 s, its copy was deleted, and the others never got either record (real). The chat's exit had no way to know of such records.
 - **Cause.** A node owed only messages and its log. The heir took the log before it had fetched the records.
 - **Fix.** A leaver stays until a member that stays has all its records on disk. Signed records count in `Status.Owed`, and `Sync` waits up to 10 s for them. See [What is owed](../what-is-owed.md).
-- **Tests.** `TestALeaverHandsOnItsRecords`, `TestARecordIsOwedAcrossARestartUntilOthersHaveIt` and `TestASyncWaitsUntilANeighbourHasTheRecords` fail without the fix. `leaving_moderator_drops_ban` passes (real).
+- **Tests.** `TestALeaverHandsOnItsRecords`, `TestARecordIsOwedAcrossARestartUntilOthersHaveIt` and `TestASyncWaitsUntilANeighbourHasTheRecords` fail without the fix. `moderation/leaving_moderators_ban_arrives` passes (real).
 - **Cost.** A moderator's call writes the settings twice. A tally may be a byte longer.

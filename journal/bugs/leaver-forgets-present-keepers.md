@@ -4,5 +4,5 @@
 - **How it showed.** All three had been replaced since its invite was made, and there was no introducer. It refused sends for the whole 70 s (real, 3 of 3 runs).
 - **Cause.** The fleet's list was deleted with the membership.
 - **Fix.** The record of a channel that was left has its keepers' addresses, which the next join dials.
-- **Tests.** `TestALeaverFindsTheKeepersAgainByAnInviteThatNamesNone` fails without the fix. `leaver_forgets_present_keepers` passes (real).
+- **Tests.** `TestALeaverFindsTheKeepersAgainByAnInviteThatNamesNone` fails without the fix. `restores/leaver_finds_present_keepers` passes (real).
 - **Cost.** That record now shows which fleet kept the channel.

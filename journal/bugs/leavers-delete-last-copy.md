@@ -8,5 +8,5 @@
   Two faults that were only read in the code went with the leaver's pins: cutting a damaged log dropped them, and a head that was an own unconfirmed message got none.
   So did two leads: a link closed as surplus leaves its member on the roll, and a member that gave a part up is asked about each bundle.
 - **Tests.** Seen to fail before: `TestNoNumberOfMembersFromNowReleasesALeaver`, `TestLeaverWhoseHeadIsItsOwnUnconfirmedMessageStillHandsOnTheRest`, `TestMemberThatHasTrimmedAMessageDoesNotInheritIt`.
-  Cases `last_holder_never_met`, `many_leave_at_once`, `relayed_member_not_waited_for`, `leaver_trusts_newcomer_from_now`, `leave_while_paused_deletes_last_copy`, `leaver_ignores_linked_laggard`, `leaver_trusts_trimmed_receipt`.
+  Cases `leaving/last_holder_waits_for_member_it_never_met`, `leaving/history_outlasts_many_leaving_at_once`, `leaving/waits_for_relayed_member`, `leaving/newcomer_from_now_is_no_successor`, `leaving/paused_leaver_keeps_last_copy`, `leaving/waits_for_linked_laggard`, `leaving/member_that_trimmed_is_no_successor`.
 - **Cost.** See the design.

@@ -22,8 +22,8 @@ Each was a throw-away patch, run once on real nodes.
 
 | Patch | `limit_deletes_last_copy` | Elsewhere |
 | --- | --- | --- |
-| A member with a limit gives no receipt | The message is never confirmed. Only its label changes: it is still on no disk but its author's and the holder's. | `stranded_stops_retention` does not reach its setting. Where all have limits, nothing could be confirmed, and sends would fail once the outboxes were full. |
-| A member trims nothing while one on its roll is out of reach | Passes | `sleep_after_burst_keeps_expired` fails: the text is in three files at 2.5 times the limit. One lost phone would end retention for good. |
+| A member with a limit gives no receipt | The message is never confirmed. Only its label changes: it is still on no disk but its author's and the holder's. | `retention/limits_hold_despite_stranded_message` does not reach its setting. Where all have limits, nothing could be confirmed, and sends would fail once the outboxes were full. |
+| A member trims nothing while one on its roll is out of reach | Passes | `retention/sleeping_node_erases_expired_text` fails: the text is in three files at 2.5 times the limit. One lost phone would end retention for good. |
 
 Before it confirms on fewer than three receipts, an author already dials every known member for 10 s. That helps whenever a keeper is in reach.
 

@@ -10,4 +10,4 @@
   Phones that nap cause such losses all the time, and the mesh then becomes nearly complete. A model acting as tester reported 299 packets a second for 24 members, against 103 before the fix (real, one run). We did not measure that again.
   We weighed counting only losses that last, or falling back only once in some minutes, and built neither. Each leaves an island apart for that long, and both sides say `synced` meanwhile.
 - **Left.** Survivors that have never met or heard of each other cannot meet without an introducer. With the mesh alone, 8 of 40 were in more than one piece in 29 of 60 runs, and in 43 before.
-- **Test.** `TestMembersWhoseOtherNeighboursVanishFindTheRestWithNoIntroducer` failed on 80 of 80 seeds before the fix, and on none after. `TestMembersThatHaveMetDoNotStayApartWhenMostOthersGoOffline` fails without the roll. The case `linked_pair_never_rejoins` passes.
+- **Test.** `TestMembersWhoseOtherNeighboursVanishFindTheRestWithNoIntroducer` failed on 80 of 80 seeds before the fix, and on none after. `TestMembersThatHaveMetDoNotStayApartWhenMostOthersGoOffline` fails without the roll. The case `connectivity/linked_pair_rejoins_channel` passes.

@@ -6,5 +6,5 @@
 - **Fix.** On Unix the node also locks the folder itself, which cannot be removed without the messages. Windows does not let an open lock file be deleted.
   The file stays locked too, since a network file system shares only locks on files.
 - **Not chosen:** checking the file's identity in each commit. That finds the second node only after both have written.
-- **Tests.** `TestFolderStaysLockedWhenItsLockFileIsDeleted`, and `cases/bugs/lock_file_removed.py`.
+- **Tests.** `TestFolderStaysLockedWhenItsLockFileIsDeleted`, and `cases/api/folder_stays_locked_without_lock_file.py`.
 - **Cost.** One more descriptor.

@@ -8,5 +8,5 @@
   In the same case the member now has the mute after 2 wakes and 80 KB (real, one run).
 - **A keeper of the last release** refuses the stream, and the visitor then asks it for the record in one call, as before.
 - **Not covered.** A moderator still uploads a record in one call, so its wake must last long enough for that.
-- **Tests.** `TestShortWakesOnAThinLineAddUpToALongRecord`, seen to fail, and the case `long_mute_outlasts_every_wake`.
+- **Tests.** `TestShortWakesOnAThinLineAddUpToALongRecord`, seen to fail, and the case `short_wakes/long_mute_arrives`.
 - **What the test also found.** Its line is a policer with a round trip of 10 ms. The transfer's smallest window of three packets was twenty times too much for it, and the transfer took the silences between the few packets that passed for outages of a radio. Both are fixed.

@@ -5,4 +5,4 @@
 - **Cause.** Tables were found only by listing the folder, and no file said which there should be.
 - **Fix.** The outbox lists the tables whenever it is rewritten, which is when it gives up their keys. A listed table that is neither there, merged nor old enough to have expired is lost, so its keys are found again from the log.
 - **Cost.** A few bytes a table, after the end of an entry that earlier builds read unchanged. A kill just after a bad copy of a table was replaced causes one needless search of the log.
-- **Test.** `TestKeysOfATableWhoseFilesAreGoneAreFoundByTheirMessages` failed before the fix. The case `lost_key_table_posts_twice` passes.
+- **Test.** `TestKeysOfATableWhoseFilesAreGoneAreFoundByTheirMessages` failed before the fix. The case `retries/key_outlasts_loss_of_key_table` passes.

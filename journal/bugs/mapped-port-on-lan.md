@@ -7,4 +7,4 @@
 - **Missed at first.** The tester showed the same fault for a member that links over IPv6, while an IPv4 address is advertised.
 - **Not taken.** Trusting only the port that was dialled leaves the fault where the server dials first. Keeping both ports would change what referrals and the stored neighbours hold.
 - **Cost.** Behind two mappings, such as a container's and then a router's, a LAN member that the node has dialled remembers the port of that flow, and not the container's mapped one.
-- **Tests.** `TestAMappedPortIsNotTakenForThePortOnTheLAN` and `TestAnAdvertisedPortIsNotAnnouncedToAnotherFamily` (simulated); cases `mapped_port_used_on_lan` and `mapped_port_used_on_ipv6`.
+- **Tests.** `TestAMappedPortIsNotTakenForThePortOnTheLAN` and `TestAnAdvertisedPortIsNotAnnouncedToAnotherFamily` (simulated); cases `connectivity/lan_works_beside_mapped_port` and `connectivity/ipv6_works_beside_mapped_port`.

@@ -5,4 +5,4 @@
 - **Cause.** The search of the log for lost keys passes over damaged records. An appended record is listed as it comes, and a mended one was not.
 - **Fix.** `Mend` lists the record's messages as `Append` does.
 - **Cost.** A key row for each own message that is mended.
-- **Test.** `TestKeyOfALostOutboxIsFoundOnceItsRecordIsMended` failed before the fix. The case `mended_record_forgets_key` passes.
+- **Test.** `TestKeyOfALostOutboxIsFoundOnceItsRecordIsMended` failed before the fix. The case `retries/key_outlasts_repair_of_its_record` passes.

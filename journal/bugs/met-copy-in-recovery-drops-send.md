@@ -5,6 +5,6 @@
 - **Cause.** The phone placed its [branch](past-trial-spoils-retry.md) at the end of the recovery, above all that had come back by then. The laptop had taken its number after its greeting, so that showed nothing either.
 - **Fix.** The phone branches as soon as it has compared with that neighbour. It still waits for the end beside a copy whose number it knows, or a device that gives no lineage and is not its original.
   If the link to an original that has a number ends sooner, all its messages with that number are in doubt. To trust that number had turned a refusal into this loss.
-- **Test.** `TestCopyThatMeetsAnotherEarlyInItsRecoveryLosesNoSend` and `TestCopyThatMeetsItsNumberedOriginalBrieflyLosesNoSend` fail without it. Case `met_copy_in_recovery_drops_send`.
+- **Test.** `TestCopyThatMeetsAnotherEarlyInItsRecoveryLosesNoSend` and `TestCopyThatMeetsItsNumberedOriginalBrieflyLosesNoSend` fail without it. Case `devices/copy_met_in_recovery_has_own_keys`.
 - **Cost.** A retry is refused if its message is above that branch, because only a member that was away held it.
 - **Left.** A link that ends before the comparison does leaves the loss, if the other has no number yet: `TestCopyThatMeetsItsOriginalOnlyBeforeItHasCompared`.

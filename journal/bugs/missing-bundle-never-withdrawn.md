@@ -4,7 +4,7 @@
 - **How it showed.** A carrier's bundle was lost with the carrier, and the author sent its message again. Every log had every message, yet the members listed the bundle as missing and were never synced (real).
 - **Cause.** Only the arrival of that very ID withdrew a report.
 - **Fix.** A report is also withdrawn once all that is parked behind the ID is in the log, and no `Sync` waits for it. Those bundles are dropped. A report stays if nothing is parked behind it at all, as after an eviction.
-- **Tests.** `TestMissingBundleIsWithdrawnOnceItHoldsUpNothing`; case `missing_bundle_never_withdrawn`.
+- **Tests.** `TestMissingBundleIsWithdrawnOnceItHoldsUpNothing`; case `gaps/report_is_withdrawn_when_all_arrives`.
 - **Cost.** None.
 
 ## Does the case still test it?

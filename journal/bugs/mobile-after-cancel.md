@@ -4,5 +4,5 @@
 - **How it showed.** An app that cancelled in `OnChannelError` and followed again got 6 messages twice (real).
 - **Cause.** `Node.Batches` looked at its context after yielding a batch, but not after yielding an error.
 - **Fix.** It looks before each channel, and `mobile` looks before each call of the listener.
-- **Tests.** `TestNoMessageFollowsAThrowInOnChannelError`; case `mobile_message_after_cancel`.
+- **Tests.** `TestNoMessageFollowsAThrowInOnChannelError`; case `api/mobile_cancelled_listener_gets_nothing`.
 - **Cost.** None.

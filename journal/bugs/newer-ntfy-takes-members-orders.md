@@ -1,6 +1,6 @@
 # A newer ntfy took a member's orders again
 
-- **Found by** a model that read ntfy's source, at aa13b6f9 (`cases/bugs/newer_ntfy_takes_members_orders.py`).
+- **Found by** a model that read ntfy's source, at aa13b6f9 (`cases/pushes/endpoint_query_cannot_control_ntfy.py`).
 - **How it showed** (real keepers, a mock gateway). Since 2.31, ntfy's `v1/health` has a second field. Keepers took it for another gateway, and posted a member's `title`, `click` and `email` with the operator's token.
 - **Cause.** [The first fix](member-publishes-with-operators-token.md) recognised ntfy by the bytes of that answer, and passed the whole query to every gateway that it did not recognise. So it failed open.
 - **Fix.** Keepers ask the gateway nothing. They pass on `up`, `unifiedpush`, `auth` and `token`, and whatever `--push-param` names. A 404 or 410 for a shortened endpoint no longer ends its subscription, so an operator who adds the flag late loses none.

@@ -14,6 +14,6 @@
 | Succeed, with a flag on the invite | Not built. A program that does not know the flag would get the false success again. |
 | Check first, with an override | Chosen. |
 
-- **My first version** let a demoted moderator's `Invite` succeed just after its network was cut (real: `demoted_beside_keepers_is_told_success`). The check asked whether two keepers were known to have the node's records. With nothing newly signed, an old answer sufficed,
+- **My first version** let a demoted moderator's `Invite` succeed just after its network was cut (real: `moderation/demoted_moderators_calls_fail`). The check asked whether two keepers were known to have the node's records. With nothing newly signed, an old answer sufficed,
   and so it had for a repeated `Redact`. It now takes answers that the keepers give after the call has begun: `TestAnEarlierAnswerOfTheKeepersDoesNotConfirmARole`, seen to fail before.
-- **Tests.** Case `offline_invite_is_lost`, seen to fail before. Also `TestRetriesOfAnOfflineModeratorLeaveNoRecordsBehind`, and one test each for `mobile`, the terminal chat and the page.
+- **Tests.** Case `moderation/invite_made_offline_is_returned`, seen to fail before. Also `TestRetriesOfAnOfflineModeratorLeaveNoRecordsBehind`, and one test each for `mobile`, the terminal chat and the page.

@@ -5,5 +5,5 @@
 - **Cause.** Only later backups say in their settings that they are one.
 - **Fix.** Such a backup lacks the spare settings, which a folder of format 2 always has. Settings of that format with no spare are marked as restored, before the spare is written.
 - **Tried first.** The lack of the file `lock`. But locking makes that file before anything else can be written, so a crash would lose the sign.
-- **Tests.** `TestBackupOfFormat2Recovers`; case `upgrade_old_backup_does_not_recover`.
+- **Tests.** `TestBackupOfFormat2Recovers`; case `upgrade/format2_backup_recovers`.
 - **Cost.** A folder of format 2 that has lost its spare recovers needlessly.

@@ -1,6 +1,6 @@
 # One device ended another's pushes
 
-- **Found by** a model acting as tester, at bd7c819 (`cases/bugs/second_device_ends_pushes.py`, `cases/bugs/new_device_ends_originals_pushes.py`).
+- **Found by** a model acting as tester, at bd7c819 (`cases/subscriptions/two_devices_are_both_pushed.py`, `cases/subscriptions/new_device_keeps_originals_pushes.py`).
 - **How it showed** (real). A tablet's subscription, visit or `Leave` silenced the phone with the same key.
 - **Cause.** The table went by key, and a new device kept the copied subscription.
 - **Fix.** Each device has its own row, up to 16 for a key: see [push-devices.md](../push-devices.md). `NewDevice` drops the copied subscription.

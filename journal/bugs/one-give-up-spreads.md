@@ -2,11 +2,11 @@
 
 **Found by** a model acting as tester, on real nodes, in the new rules for `Sync` and for giving up.
 
-| How it showed | Case in `cases/bugs` | Cause |
+| How it showed | Case in `cases` | Cause |
 | --- | --- | --- |
-| Every other member listed the ID as missing, and failed each `Sync` | `give_up_fails_all_syncs.py` | Every answer named the given-up head as lost, and a search for it said that it was trimmed |
-| A newcomer from now started above it, and never got 100 messages | `from_now_starts_at_given_up_head.py` | The cut for a start counted that head as history |
-| Members with a limit gave it up unasked, and did not get it when its holder was back | `one_give_up_loses_message_for_all.py` | Any member with a limit said that it had trimmed what it had given up. So did the second to give up, which borrowed a floor from the first. |
+| Every other member listed the ID as missing, and failed each `Sync` | `sync/works_after_another_member_gives_up.py` | Every answer named the given-up head as lost, and a search for it said that it was trimmed |
+| A newcomer from now started above it, and never got 100 messages | `from_now/given_up_head_marks_nothing_late.py` | The cut for a start counted that head as history |
+| Members with a limit gave it up unasked, and did not get it when its holder was back | `gaps/one_members_giving_up_binds_no_other.py` | Any member with a limit said that it had trimmed what it had given up. So did the second to give up, which borrowed a floor from the first. |
 
 - **Fix.** A member stores which gaps it gave up although its search found nobody who may have had them. It borrows no cut for those, calls them passed whatever its settings, and names them to nobody.
 - **Tests.** Four stories in `lab/sim/named_test.go`, each seen to fail before.

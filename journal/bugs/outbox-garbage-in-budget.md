@@ -4,5 +4,5 @@
 - **How it showed.** With a budget of 6 MB and 3.4 MB of logs, the folder took 7.6 to 8.4 MB, and about 260 messages were trimmed (real).
 - **Cause.** [A change for slow disks](../slow-commits.md) let an outbox keep 1 MiB of confirmed messages before a rewrite, not 128 KiB. The budget counts that.
 - **Fix.** That change is taken back.
-- **Tests.** `TestConfirmedMessagesInOutboxFilesCostABudgetNoHistory`; case `budget_counts_outbox_garbage`.
+- **Tests.** `TestConfirmedMessagesInOutboxFilesCostABudgetNoHistory`; case `retention/budget_is_not_spent_on_confirmed_outbox`.
 - **Cost.** The 20 ms of p99 that it had gained in `slow-disk.toml` (simulated then, not measured again).

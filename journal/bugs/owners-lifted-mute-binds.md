@@ -23,5 +23,5 @@ One of three must therefore go: the same verdicts as bd7c819, an owner's mute th
 
 The first way in the table is right for a format that may split a channel. Until then a clear refusal is better than members that disagree.
 
-**Decided.** This is a limit. The refusal now says to ask the owner. `TestOnlyTheOwnerCanLiftABanOfAKeyThatItOnceMuted` and the case `lifted_owner_mute_binds_moderators`
+**Decided.** This is a limit. The refusal now says to ask the owner. `TestOnlyTheOwnerCanLiftABanOfAKeyThatItOnceMuted` and the case `moderation/moderator_cannot_lift_owners_ban`
 check that refusal, that the key stays banned at every node, and that the owner's call lifts the ban.

@@ -6,4 +6,4 @@
 - **Fix.** Each edit draws a new key, so that answer means that this text is saved. The page drops the draft and goes on.
 - **Weighed.** Showing it as not sent would be false, and would invite the user to post it twice.
 - **Cost.** None.
-- **Test.** `TestDraftThatAKilledBrowserBringsBackHoldsNothingUp` failed before the fix. The case `page_key_reused_blocks_channel` passes.
+- **Test.** `TestDraftThatAKilledBrowserBringsBackHoldsNothingUp` failed before the fix. The case `chat/page_sends_each_line_once_if_key_is_reused` passes.

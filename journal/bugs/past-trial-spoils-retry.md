@@ -14,7 +14,7 @@
   - Forgetting a copy once it has left. It may join again, and a send like its own would be lost.
   - A new secret salt for each copy. A backup from before the meeting could not read it.
   - Letting only the copy take a number. The original would then rely on a step that the copy may not live to take.
-- **Tests.** `TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks`, `TestOriginalThatMeetsItsCopyLateLosesNoSend` and `TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend` fail without it. Case `past_trial_spoils_retry`.
+- **Tests.** `TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks`, `TestOriginalThatMeetsItsCopyLateLosesNoSend` and `TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend` fail without it. Case `retries/key_outlasts_earlier_trial_of_a_copy`.
 - **Cost.** Up to 64 signatures for a send whose nonce is that of a message which the folder does not remember. An earlier release cannot read a numbered stamp.
 - **Left.** A retry is refused if, since the backup, a folder that had met a copy before has met another and has also drawn a new mark: `TestRetryAfterASecondTrialAndARejoin`. Two copies that take their numbers without a link can have the same, until they link.
 

@@ -4,5 +4,5 @@
 - **How it showed.** A moderator that had joined from now got 204, and the others still showed all ten posts (real).
 - **Cause.** The purge checked the Sync and not the history.
 - **Fix.** It acts, and then fails with `ErrPartial`.
-- **Tests.** `TestACallHasItsEffectAndHarmsNobodyElse`; case `purge_without_history_succeeds`.
+- **Tests.** `TestACallHasItsEffectAndHarmsNobodyElse`; case `redaction/purge_without_history_erases_or_fails`.
 - **Cost.** On a node that trims, a purge succeeds only with `Keep`.

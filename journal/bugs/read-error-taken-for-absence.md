@@ -1,13 +1,13 @@
 # A failed read was taken for absence or for damage
 
-**Found by** three models acting as testers, on real nodes. The cases are in `cases/bugs`.
+**Found by** three models acting as testers, on real nodes. The cases are in `cases`.
 
 | Case | How it showed |
 | --- | --- |
-| `read_only_keeper` | The only holder's volume turned read-only, and a newcomer gave up 140 of 200 messages for good |
-| `read_errors_called_missing` | A holder called its own message missing, with no disk error. `GiveUp` then cut a whole log. |
-| `answer_during_read_error` | An answer to a message in the log got 409 `unknown_answer` |
-| `short_of_descriptors` | Whole records were called damaged, and a stream stood still until the next new message |
+| `disk_full/read_only_holder_serves_newcomer` | The only holder's volume turned read-only, and a newcomer gave up 140 of 200 messages for good |
+| `status/read_errors_are_shown_as_disk_fault` | A holder called its own message missing, with no disk error. `GiveUp` then cut a whole log. |
+| `order/answer_during_read_error_is_retriable` | An answer to a message in the log got 409 `unknown_answer` |
+| `api/stream_is_complete_or_fails_without_descriptors` | Whole records were called damaged, and a stream stood still until the next new message |
 
 **Cause.** Over 30 lookups have no error to return, so an I/O error became "unsure", "not had" or "damaged". A search counted "unsure" as a vote
 to give up. And every file was opened for writing too, which a read-only volume refuses.

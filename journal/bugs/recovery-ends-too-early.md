@@ -9,7 +9,7 @@
 - **A wrong turn.** A tester found that the shipped clients hung while a member was off or had left. We bounded the whole wait by 40 s, and eased four fault tests to match.
   That let a retry post twice whenever the only holder stayed away, so it was undone within ten minutes and the tests were put back. A wrong answer is worse than a wait that `GiveUp` ends.
 - **Tests.** `TestBackupWaitsForHoldersThatJoinedAfterIt`, `TestBackupCountsOnlyTheTimeThatItIsLinkedAndAddsItUpAcrossRestarts` and `TestRecoveryDoesNotWaitForAMemberThatHasLeftSinceTheCopy`, beside the earlier ones in `restore_test.go`.
-  Cases `recovery_*`, `restored_behind_nat_does_not_wait`, `sleep_counts_as_recovery_wait`, `backup_during_recovery_*`, `chat_copy_waits_for_ever`, `inbox_stuck_after_restore`.
+  Cases `recovery_*`, `restores/waits_for_holder_behind_nat`, `restores/sleep_does_not_count_as_waiting`, `backup_during_recovery_*`, `chat/pipe_on_copied_folder_ends`, `api/inbox_sends_after_restore`.
 - **Cost.** A backup refuses sends for at least 40 s, and for as long as a known member is off.
-- **Left, with no fix possible.** A backup that nobody tells of a newer holder cannot tell that channel from one with no such member, and in that one it must send again: `recovery_misses_unknown_holder`.
+- **Left, with no fix possible.** A backup that nobody tells of a newer holder cannot tell that channel from one with no such member, and in that one it must send again: `restores/posts_once_despite_unknown_holder`.
   A key that is retried after `GiveUp`, while its message is not in the log, is a new message for the same reason.

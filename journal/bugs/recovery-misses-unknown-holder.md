@@ -3,8 +3,8 @@
 - **Found by** a model acting as tester, on real nodes.
 - **How it shows.** A member joins after a backup, becomes the only holder of a message, and is switched off. The backup is restored, hears from every member that it knows, and after 40 s takes the retry for a new message.
 - **The part that is fixed.** The members that the backup knew could be online all along and still never hear of the newcomer, as when phones reach only a server. A folder that has been backed up now tells each member of every newcomer, at once or at their next link.
-  `TestBackupHearsOfAHolderThatOnlyItsOriginalMet` and the case `backup_misses_holder_of_star` fail without that. It costs a roll for each member and newcomer, and members that know more others wait for those too.
-- **What is left.** No member that the backup can reach had a link to the original between the newcomer's joining and the original's end. Case `recovery_misses_unknown_holder`.
+  `TestBackupHearsOfAHolderThatOnlyItsOriginalMet` and the case `retries/restore_finds_only_holder_in_star` fail without that. It costs a roll for each member and newcomer, and members that know more others wait for those too.
+- **What is left.** No member that the backup can reach had a link to the original between the newcomer's joining and the original's end. Case `restores/posts_once_despite_unknown_holder`.
 - **Since then** readers recognise the retry, so it is one post. Only the order of a new message is left, and [that is reported](../order-after-a-restore.md).
 
 ## Why no wait can cure it

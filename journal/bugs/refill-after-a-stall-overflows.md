@@ -1,6 +1,6 @@
 # A refill after a neighbour's stall pushed newer messages out
 
-- **Found by** `neighbours_refill_pushes_out_newest`, which failed once in 11 runs on a busy machine. Two readers that keep 1 MiB had refilled 97 and 90 messages where about 45 fit.
+- **Found by** `gaps/neighbours_refill_keeps_newest_messages`, which failed once in 11 runs on a busy machine. Two readers that keep 1 MiB had refilled 97 and 90 messages where about 45 fit.
 - **How it showed** (simulated). Dan gives up 2 MB of history beside Bob, who stalls for 6 s at that moment. When a holder returns, Dan fetches all of it. His log ends with 96 old messages, and without the channel's newest line.
 - **Causes.** Only *skipped* history came back in stretches, with a check for room. History was not yet skipped in two states.
   1. Bob had not sent his cut within 4 s. The gap then got no floor, and passed for a single message.

@@ -1,6 +1,6 @@
 # A refused attach was stored and charged
 
-- **Found by** a model acting as tester (`cases/bugs/refused_attach_takes_quota.py`).
+- **Found by** a model acting as tester (`cases/quotas/refused_attach_is_not_charged.py`).
 - **How it showed** (real). With five keepers and `--channels 10`, a keeper had 14 channels, some of which had been refused.
 - **Cause.** One keeper with room opened the channel, and its siblings copy past any quota.
 - **Fix.** In a fleet of over three, a keeper asks both siblings before it opens a channel under a pass with limits. One that is silent for a second, or is of bd7c819, is taken to have room.

@@ -16,5 +16,5 @@
   Writing no file for an empty log, since an older backup of the folder would then have other stamps than the folder.
 - **Tests.** `TestMemberThatJoinsAgainWritesAfterAllThatItSentOrRead`, `TestKeysOutlastLeaving`, `TestMemberThatJoinsAgainFromNowFollowsItsOldMessageWithoutGettingIt` and `TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent` fail without it.
   `TestWaitOfAMemberThatJoinsAgainEndsIfNobodyKeepsItsHistory` guards the ends. Drawn seeds check the first message after a rejoin, and retry old keys: with the file ignored, 6 of 300 fail (simulated).
-  Cases `rejoin_writes_first`, `reply_first_after_rejoin`, `rejoin_forgets_keys`.
+  Cases `rejoining/follow_up_comes_after_earlier_question`, `rejoining/reply_comes_after_what_it_had_read`, `retries/key_outlasts_rejoin`.
 - **Cost.** One small file for each channel that was left, which shows some IDs and no text. Sends are refused until the member has caught up to where it left. On a disk that stays full, the channel's secret stays until the next start or join.

@@ -5,6 +5,6 @@
 - **Cause.** `Refill` forgot a bundle that had to wait. So the member's own last message and its neighbours' heads counted as lacking, although they were whole in the remnant.
 - **Fix.** A remnant lists the IDs that wait in it, and none of those is a gap. No gap is opened while a part of it is unread. What its first waiting bundle cites stays a gap even if a later bundle has a copy, since that one waits too. Past 65,536 IDs, a height stands for the rest.
 - **Rejected.** A height alone. It would keep every unrelated gap under it from its search until the app gave up the first.
-- **Tests.** `TestWhatIsWholeInARemnantIsNotCalledMissing` fails without the fix. `TestRemnantsListABoundedNumberOfIDsAndAnswerForAll`; case `first_sector_gives_up_whole`.
+- **Tests.** `TestWhatIsWholeInARemnantIsNotCalledMissing` fails without the fix. `TestRemnantsListABoundedNumberOfIDsAndAnswerForAll`; case `disk_damage/only_damaged_messages_are_given_up`.
 - **Cost.** A few MB while a large remnant waits. Several holes in one remnant are reported one after another.
 - **Left.** A remnant was not served, which is [fixed too](remnant-not-served.md).

@@ -4,5 +4,5 @@
 - **How it showed.** A retry then posted twice (real).
 - **Cause.** Each call took one of the eight places for earlier devices.
 - **Fix.** A device under which the channel was never opened takes none.
-- **Tests.** `TestRepeatsOfNewDeviceAreOneCopy`; case `repeated_new_device_forgets_keys`.
+- **Tests.** `TestRepeatsOfNewDeviceAreOneCopy`; case `devices/repeated_new_device_keeps_keys`.
 - **Cost.** None.

@@ -1,6 +1,6 @@
 # A replaced keeper kept an owned channel for good
 
-- **Found by** a model acting as tester, at aa13b6f9 (`cases/bugs/replaced_keeper_keeps_owned_channel.py`).
+- **Found by** a model acting as tester, at aa13b6f9 (`cases/fleet_operations/replaced_keeper_hands_owned_channel_on.py`).
 - **How it showed** (real). A dead keeper was replaced and came back. It let go of an open channel in 1 s, and still had an owned one after 90 s.
 - **Cause.** A former keeper leaves over links. In an owned channel a keeper's role is its fleet's only while the list names it, so nobody admitted its links.
 - **Fix.** It hands the channel on in calls, which carry the last signed list that named it. It pushes records and wanted bundles, and deletes after clean walks at two keepers. The case now ends 2 s after the return.

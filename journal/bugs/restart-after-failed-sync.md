@@ -1,6 +1,6 @@
 # After a failed sync and a kill, unwritten bytes counted as saved
 
-**Found by** a model acting as tester, on ext4 over a thin volume that ran out of room: `cases/bugs/restart_after_failed_sync.py`.
+**Found by** a model acting as tester, on ext4 over a thin volume that ran out of room: `cases/disk_damage/saved_messages_outlast_failed_fsync.py`.
 
 **How it showed.** A sync failed, and the node was killed before it had cut the bytes off. After the restart two sends returned 200. A later power loss took both.
 

@@ -5,6 +5,6 @@
 - **Cause.** Only the laptop and the lost folder knew that the laptop had overruled the mark.
 - **Why it stays.** Every file and packet in reach is the same as if the laptop had died. To wait for it would mean that no restore ends by itself. A second device that joins by invite is never replaced.
 - **The part that is fixed.** The phone now [tells the others](return-not-announced.md) at their next link that the laptop is back. [A cure at the readers](../recognising-a-repeat.md) was tried, and lost messages.
-- **Test.** Case `restore_skips_returned_original`.
+- **Test.** Case `restores/posts_once_when_original_returns`.
 
 **Fixed by [posting once](../posting-once.md).** The retry needs no wait, since readers mark it. The case gives two IDs, one post and one text in all three logs (real).

@@ -1,6 +1,6 @@
 # A restored node called a message that came back confirmed, with no receipts
 
-- **Found by** a model, by reading. `cases/bugs/restored_confirms_without_receipts.py` shows it on real nodes.
+- **Found by** a model, by reading. `cases/confirmation/needs_three_receipts_after_restore.py` shows it on real nodes.
 - **How it showed.** A node was restored from a backup that was older than one of its messages. As soon as one member had given that back, its state was `confirmed`.
 - **Cause.** A message counted as confirmed if it was in the log and not in the outbox. The restored outbox had never heard of it.
 - **Fix.** Such a message counts as saved until it has receipts, by the outbox's rule. `outbox.Returned` asks about each by itself, 32 at a time and newest first, since they may be on several branches.

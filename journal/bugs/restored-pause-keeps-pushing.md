@@ -1,6 +1,6 @@
 # After a restore, Pause did not mute a later subscription
 
-- **Found by** a model acting as tester, at 027ec258 (`cases/bugs/restored_pause_keeps_pushing.py`).
+- **Found by** a model acting as tester, at 027ec258 (`cases/subscriptions/pause_ends_pushes_after_restore.py`).
 - **How it showed** (real). The backup was older than the subscription. `Pause` succeeded, and pushes went on. In a scripted test, a later pause also outlasted the restore, which lost pushes.
 - **Cause.** A pause is a new row with the same endpoint, which the restored folder does not know.
 - **Fix.** Keepers answer an amendment that fits no row with the device's latest. The folder takes the latest of two keepers' for its own, and amends that. A restored folder with no subscription asks once.

@@ -1,6 +1,6 @@
 # A key that is retried after `GiveUp` has ended a recovery posts twice
 
-- **Found by** a model acting as checker. `cases/bugs/retry_after_give_up_posts_twice.py` shows it on real nodes.
+- **Found by** a model acting as checker. `cases/retries/posts_once_after_giving_up.py` shows it on real nodes.
 - **How it shows.** A node is restored while the only holder of its last message is off. The app gives the wait up, and retries that message's key. When the holder returns, the text is in the log twice.
 - **Cause.** The node has no trace of the key, and the app has told it to go on.
 - **Why no answer is right.** Take two channels. In one the absent member holds a message with this key, and will return. In the other the key is new, and that member is gone for good. The node sees the same in both, for as long as the member is away.

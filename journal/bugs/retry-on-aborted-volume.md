@@ -1,6 +1,6 @@
 # A retry on a read-only volume returned "saved", and the message was lost
 
-- **Found by** a model acting as tester, at bd7c819 (`cases/bugs/retry_on_aborted_volume_is_lost.py`).
+- **Found by** a model acting as tester, at bd7c819 (`cases/retries/retry_on_aborted_volume_arrives.py`).
 - **How it showed** (real). ext4 turned read-only during a send's sync, so the send failed. After a restart on that volume the retry got 200. A remount then took the message, and nothing reported it. `CreateOnce` and `SetDiskBudget` were lost in the same way.
 - **Cause.** A start reads from the system's cache, which also shows the bytes of a failed sync. Three calls had a shortcut for work that is already done, and it trusted what the start had read. The [older rule](start-on-aborted-volume.md) set a channel aside if anything lay past the outbox's mark. But a journal entry carries the new mark with it, so nothing did.
 - **Fix.** A call that writes nothing succeeds only if this run has synced what it found.

@@ -1,6 +1,6 @@
 # A fleet that returns pushes by its old table
 
-- **Found by** a model acting as tester (`cases/bugs/returning_fleet_pushes_to_leavers.py`, `cases/bugs/pause_between_fleets_keeps_pushing.py`).
+- **Found by** a model acting as tester (`cases/subscriptions/returning_fleet_pushes_to_no_leaver.py`, `cases/subscriptions/pause_between_fleets_ends_pushes.py`).
 - **How it showed** (real, 3 of 3 each). A channel's fleet was banned, and later attached again. It pushed to members that had left, unsubscribed or paused in between.
 - **Cause,** by the code. The banned fleet keeps its table. A member ends nothing there when the fleet is replaced, and owes no word while it has no fleet.
 - **Fix.** A member stores up to eight former fleets. When it leaves, pauses, unsubscribes or changes its endpoint, it owes each of them a farewell, as a leaver owes its present fleet. It subscribes anew at one that returns.

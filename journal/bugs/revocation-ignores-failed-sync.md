@@ -4,5 +4,5 @@
 - **How it showed.** Two sleepers woke together, and one revoked the invite. That shut out a newcomer, and voided her confirmed post (real).
 - **Cause.** The Sync's error was dropped, and one stale neighbour satisfied `RecordsSynced`.
 - **Fix.** The Sync must succeed, and not by its timer alone.
-- **Tests.** `TestNeighboursThatHaveJustStartedAreNoGroundForALowering`; case `revocation_ignores_failed_sync`.
+- **Tests.** `TestNeighboursThatHaveJustStartedAreNoGroundForALowering`; case `moderation/revocation_needs_successful_sync`.
 - **Cost.** Among members that have all just woken, with one absent, calls are refused for up to 40 s.

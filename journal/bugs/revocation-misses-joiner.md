@@ -4,5 +4,5 @@
 - **How it showed.** A waking moderator linked to a stale phone first. A member that had synced and written nothing was shut out, in one run of two (real).
 - **Cause.** A visit brings only authors' joins, so the list came from any neighbour.
 - **Fix.** In a channel with keepers, a revocation dials them, and waits to compare its joins with one.
-- **Tests.** `TestARevocationInAKeptChannelNeedsAKeepersJoins`; case `revocation_misses_silent_joiner`.
+- **Tests.** `TestARevocationInAKeptChannelNeedsAKeepersJoins`; case `moderation/revocation_spares_silent_joiner`.
 - **Cost.** It is refused while no keeper takes a link.

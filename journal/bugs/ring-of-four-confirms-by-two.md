@@ -5,4 +5,4 @@
 - **Cause,** from the code. A receipt says how many members its sender knows, and not which. In a ring every count is 2, so the author takes its two neighbours for all there are.
 - **Fix.** Before it takes its neighbours for all there are, an author exchanges rolls with them, once for each link. A pair need not.
 - **Other shapes.** Without the exchange, rows of four and five and a ring of five fail too, for an author with two neighbours. With it they pass, as do a star, a diamond and a trio with a tail, also when the unseen member joins after the exchange (simulated). An author at the end of a row confirms by one receipt at once. That is within the promise, since it has been dialling for a second link all along.
-- **Tests.** `TestAuthorWaitsForAMemberThatOnlyOthersKnowInEveryShape`, `TestRingOfFourWaitsForAThirdReceipt`, and the case `ring_of_four_confirms_by_two`.
+- **Tests.** `TestAuthorWaitsForAMemberThatOnlyOthersKnowInEveryShape`, `TestRingOfFourWaitsForAThirdReceipt`, and the case `confirmation/needs_three_receipts_in_ring_of_four`.

@@ -1,6 +1,6 @@
 # What a rolled-back node wrote under the old release was skipped in silence
 
-- **Found by** a model acting as tester, on real nodes (`upgrade_format3_rollback_skipped.py` and `upgrade_format3_rollback_confirmed.py` in `cases/bugs`).
+- **Found by** a model acting as tester, on real nodes (`upgrade/format3_messages_outlast_rollback.py` and `upgrade/format3_confirmed_messages_outlast_rollback.py` in `cases`).
 - **How it showed.** A folder was copied and upgraded, and the channel was busy. The copy was then run with the old binary, sent 10 messages, and was upgraded again. A member with a byte limit got none of the 10, and reported nothing.
 - **Cause.** The old release dates no message. The 10 repeated heights that their chain had reached since the upgrade, so that member took them for history that it had trimmed.
 - **First fix.** The author packs undated messages again in the series that says "may repeat". Readers then report them. That did not deliver them, and missed those that a member on the old release had already confirmed.

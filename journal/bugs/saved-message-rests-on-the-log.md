@@ -1,6 +1,6 @@
 # One bad sector of the log stranded messages that were whole in the outbox
 
-**Found by** a model acting as tester, on real nodes: `cases/bugs/whole_outbox_lost_log.py`.
+**Found by** a model acting as tester, on real nodes: `cases/disk_damage/outbox_outlasts_loss_of_log.py`.
 
 **How it showed.** An offline author sent a burst and then five more. One sector of its log went bad. All 37 messages were whole in both files of the outbox, yet five never left.
 

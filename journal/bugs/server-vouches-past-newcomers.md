@@ -1,6 +1,6 @@
 # A returning server vouched without those who had joined meanwhile
 
-- **Found by** a model acting as tester, at 330eb025 (`cases/bugs/returning_server_vouches_past_newcomers.py`).
+- **Found by** a model acting as tester, at 330eb025 (`cases/sync/has_all_when_server_returns_to_newcomers.py`).
 - **How it showed** (real). A server was cut off for 90 s, in which two members joined and confirmed a message. A phone that woke as it returned got a `Sync` by neighbours without that message.
 - **Cause.** `Everyone` and `AbsentAmong` went by the roll, and ignored the introducer's roster.
 - **Fix.** Both use [the leaver's rule](../who-else-is-there.md).

@@ -1,6 +1,6 @@
 # Short freezes stopped a stream between two members
 
-- **Found by** the case `short_freezes_stop_stream`, which was open at bd7c819.
+- **Found by** the case `catch_up/stream_outlasts_short_freezes`, which was open at bd7c819.
 - **How it showed.** One member sent 1.3 Mbit/s over 2, and either was frozen for up to 0.8 s every second or so. The other's stream stood still for up to 20 s (real).
 - **Causes, and their fixes.** Each row adds to those above it. All runs are real, on a busy machine.
 

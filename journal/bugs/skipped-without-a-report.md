@@ -3,7 +3,7 @@
 - **Found by** models acting as testers, at c127f9f.
 - **How it showed.** An author's folder was copied back, or a member lost its file `floor`. The member then took a new message for trimmed history, and delivered its answer (real).
 - **Cause.** Under its horizon a member knew only each chain's greatest height.
-- **Fix.** [Dated messages](../dated-messages.md) and a second `floor` deliver the message in all three cases: `copied_back_author_is_skipped`, `copied_back_skip_not_reported` and `lost_floor_skips_new_message`. What remained was silent: a copy had forgotten a message, its only holder stayed away past the record and the bursts, or the author's clock was set back too and the author vanished. Now every message that the cut keeps out without naming it exactly is listed in `Status.Unverified`, durably. An app that stores what it reads can tell exactly whether it lacks one.
+- **Fix.** [Dated messages](../dated-messages.md) and a second `floor` deliver the message in all three cases: `restores/copied_back_author_reaches_trimming_member`, `restores/copied_back_message_arrives_or_is_reported` and `order/new_message_precedes_answer_after_lost_floor`. What remained was silent: a copy had forgotten a message, its only holder stayed away past the record and the bursts, or the author's clock was set back too and the author vanished. Now every message that the cut keeps out without naming it exactly is listed in `Status.Unverified`, durably. An app that stores what it reads can tell exactly whether it lacks one.
 - **Tests.** `TestMessageThatCannotBeToldFromTrimmedHistoryIsListed`, `TestRestoredAuthorThatIsOlderThanTheRecordIsHeard`, `TestMemberThatLosesItsCutReportsWhatItThenSkips`.
 - **Cost.** One write of a small file for each old message that is looked at.
 

@@ -9,5 +9,5 @@
   Letting age win would be wrong, since the next message may cite a bundle that nobody else ever had.
 - **A fault that this made common.** An old pin, asked of a newcomer from now, made it fetch that bundle and deliver its messages late. A pin now fetches nothing under the receiver's floor.
   `TestNewcomersFirstMessageIsNotMarkedLateAfterAnOldCite` failed on 16 of 30 seeds before the change, on 29 after it, and on none now.
-- **Tests.** `TestBurstExpiresWhileItsAuthorSleeps`, seen to fail before; `TestAgeLimitFirstSetOnAFormerCarrierWithNobodyInReach`. Cases `sleep_after_burst_keeps_expired`, `age_limit_set_offline_trims_nothing`.
+- **Tests.** `TestBurstExpiresWhileItsAuthorSleeps`, seen to fail before; `TestAgeLimitFirstSetOnAFormerCarrierWithNobodyInReach`. Cases `retention/sleeping_node_erases_expired_text`, `retention/age_limit_set_offline_trims`.
 - **Cost.** One more query with an author's own, while it packs. A carrier that is cut off in mid-stream still keeps its last bundles until it is back.

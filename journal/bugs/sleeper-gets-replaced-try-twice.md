@@ -1,6 +1,6 @@
 # An app that slept through two mutes showed a text twice
 
-- **Found by** a model that tested [an earlier fix](second-mute-revives-void-try.md) (`cases/bugs/sleeper_gets_replaced_try_twice.py`).
+- **Found by** a model that tested [an earlier fix](second-mute-revives-void-try.md) (`cases/retries/sleeper_shows_replaced_try_once.py`).
 - **How it showed** (real). An archive had stored a try. While it slept, a mute voided that, the author retried, and a second mute kept the post. It stored the retry too.
 - **Cause.** The first try had become a `Repeat`. But at a change an app asks only for verdicts, and that one stood again.
 - **Fix.** The verdict has a field `Repeat`, which the archive and the page heed. The inbox keeps `Post` unique.

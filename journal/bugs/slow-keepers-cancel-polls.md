@@ -4,5 +4,5 @@
 - **How it showed.** At a round trip of 1.2 s, restarted keepers never got ready (real).
 - **Cause.** A poll from a sibling that had been quiet for 0.7 s replaced the poll to it that was under way.
 - **Fix.** That happens once between two answers.
-- **Tests.** `TestKeepersOnASlowLineGetReady` fails without the fix. `delayed_keepers_never_get_ready` passes (real).
+- **Tests.** `TestKeepersOnASlowLineGetReady` fails without the fix. `keepers/get_ready_despite_delay` passes (real).
 - **Cost.** None.

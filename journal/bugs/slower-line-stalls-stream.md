@@ -19,5 +19,5 @@ The last fix also ends the state in which such a link counts as jammed, where sm
 
 - **What failed.** Only letting the paths share the node's figure gained nothing: a median of 17.8 s.
 - **Tests.** `TestAStreamGoesOnWhenEveryRoundTripGrowsTwentyfold`, `TestLongerRouteThatAlsoLosesPacketsIsNoQueue` and `TestAStreamGoesOnWhenTheLineTurnsSlowAndLossyAtOnce`.
-  In the case `slower_line_stalls_stream` the slowest message took 3.1 to 3.8 s in three runs on a crowded machine (real). With the first fix alone that was 12 to 15 s.
+  In the case `catch_up/stream_outlasts_slower_line` the slowest message took 3.1 to 3.8 s in three runs on a crowded machine (real). With the first fix alone that was 12 to 15 s.
 - **Cost.** In a long jam the brake lets go sooner. If others fill a shared queue in one step and keep it level, a node stops yielding to them after 1.5 s, where it did after 10 to 20 s.

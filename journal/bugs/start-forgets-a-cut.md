@@ -1,6 +1,6 @@
 # A start that failed or was slow let an answer pass its question
 
-- **Found by** a model acting as tester, on real nodes (`cases/bugs/failed_open_forgets_cut.py` and `slow_start_uses_up_wait.py`).
+- **Found by** a model acting as tester, on real nodes (`cases/order/question_precedes_answer_after_failed_open.py` and `order/question_precedes_answer_after_slow_start.py`).
 - **How it showed.** Damage took a question that the app had read. The member answered at once, and a third got the answer first, although the asker was in reach a second later.
 
 | Cause | Fix | Test, which fails without it |

@@ -1,6 +1,6 @@
 # A start on a volume whose syncs all fail kept its channels shut
 
-- **Found by** a model acting as tester, on real nodes (`cases/bugs/start_on_aborted_volume.py`).
+- **Found by** a model acting as tester, on real nodes (`cases/disk_damage/start_on_aborted_volume_reads.py`).
 - **How it showed.** After ext4 had aborted its journal, a restart set each channel aside. `DiskError` said why, and they opened once the volume worked. Nothing was lost.
 - **Cause.** A start syncs the log before the app reads it or a neighbour gets a receipt. There every sync fails, so nothing shows that the system's cache is on the disk.
 - **Fix.** If nothing lies past the marks, the channel opens, reads and serves. A copied folder may not be durable even so, and it [gives no receipts](receipt-for-unwritten-bytes.md) until a sync works.

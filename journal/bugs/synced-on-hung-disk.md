@@ -1,6 +1,6 @@
 # A node whose syncs hung said that it was synced and healthy
 
-**Found by** a model acting as tester, on real nodes: `cases/bugs/synced_on_hung_disk.py`.
+**Found by** a model acting as tester, on real nodes: `cases/status/hanging_disk_is_shown.py`.
 
 **How it showed.** With `fsync` held up, the log had 3 of 8 messages after 30 s. The status said `synced`, with no disk error, and `/healthz` gave 200.
 

@@ -4,5 +4,5 @@
 - **How it showed.** It got `unknown_answer` at once, and worked after a Sync (real).
 - **Cause.** Until the first comparison, an ID under the horizon counted as lacking.
 - **Fix.** `Send` waits for that comparison, and otherwise fails with `ErrBusy`. A member that knows no other gets `ErrForgottenAnswer`.
-- **Tests.** `TestAnswerToAMessageTrimmedLongAgoIsTaken`, which had asked for the wrong error; case `trimmed_answer_unknown_after_start`.
+- **Tests.** `TestAnswerToAMessageTrimmedLongAgoIsTaken`, which had asked for the wrong error; case `order/answer_to_trimmed_question_works_after_start`.
 - **Cost.** Offline, such a send takes 10 s.

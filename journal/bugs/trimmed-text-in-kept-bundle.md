@@ -1,7 +1,7 @@
 # Trimmed text stayed in a later bundle that repeats it
 
 - **Found by** a model acting as tester, at an earlier release.
-- **How it shows.** A carrier is not heard for 18 s, so some messages are packed twice. Once a reader has trimmed them, the text of 16 of 497 is still in its files (real, at ccc9f58). It goes when the later bundle expires. The case is `trimmed_text_in_kept_bundle`.
+- **How it shows.** A carrier is not heard for 18 s, so some messages are packed twice. Once a reader has trimmed them, the text of 16 of 497 is still in its files (real, at ccc9f58). It goes when the later bundle expires. The case is `retention/trimmed_text_is_in_no_file`.
 - **Cause.** The later bundle is signed and cited, so it is kept whole until its own turn comes.
 
 ## The fix that we built, and took out
@@ -30,8 +30,8 @@ It is the same, with four changes.
 
 - **Every store abridges, with a limit or without.** A limit or a budget can be set later, which had left 17 of 508 texts.
 - **A record with both a repeat and a late message can be mended.** The first version took every message that had been given up for omitted, and so could not find the stored form.
-- **A record waits for the damaged ones before it.** Its form follows from what those logged. At first that counted as a mend in vain, and reads stalled for a minute, as a model acting as tester found (`abridged_record_mended_late`).
-- **A copy that lacks a text of the damaged record makes that message the thing to find.** Neighbours with only such copies counted as holders, so the record was never mended and never missing (`abridged_copy_never_mends`, by the same tester).
+- **A record waits for the damaged ones before it.** Its form follows from what those logged. At first that counted as a mend in vain, and reads stalled for a minute, as a model acting as tester found (`disk_damage/abridged_record_is_repaired_promptly`).
+- **A copy that lacks a text of the damaged record makes that message the thing to find.** Neighbours with only such copies counted as holders, so the record was never mended and never missing (`disk_damage/abridged_copy_is_repaired_or_reported`, by the same tester).
   A search for the bundle cannot tell the forms apart. One for the message needs nothing new, finds a whole copy anywhere, and ends in `GiveUp` if there is none.
 
 The case passes, with 0 of 493 texts left (real). Abridging always has a cost in the simulator, where members share a bundle's bytes. These are single runs of `rush.toml` with 1,000 members and 60 s of warm-up, on a busy machine:

@@ -7,5 +7,5 @@
 - **Cause,** from the code. `Serves` is true after a failed read, so that no search takes that for a missing message. For a log, the fault is noted, and the file is written off after five minutes. `readRemnant` notes nothing, so the claim stands for good, and a search with a neighbour's claim neither ends nor counts as hindered.
   `takeRemnants` also sets `refilling` after any error, and a recovery waits for that.
 - **Fix.** A failed read of a remnant is a fault like a log's. It shows in `DiskError`, and after five minutes the file is written off: what cannot be read counts as damaged, and is missing if nobody else has it.
-- **Tests.** `TestRemnantThatNeverReadsIsInTheEndReported` and `TestRemnantThatNeverReadsDoesNotKeepItsMemberFromSending`, which fail without the fix. The case `unreadable_remnant_blocks_sends` passes (real).
+- **Tests.** `TestRemnantThatNeverReadsIsInTheEndReported` and `TestRemnantThatNeverReadsDoesNotKeepItsMemberFromSending`, which fail without the fix. The case `disk_damage/unreadable_remnant_allows_sends_or_is_shown` passes (real).
 - **Cost.** Sends are still refused for those five minutes, since the unread part may hold messages of the member's own. As with any failed read, nothing is trimmed or given up meanwhile.

@@ -1,6 +1,6 @@
 # A small file that could not be read failed every backup, unseen
 
-- **Found by** a model acting as tester (`cases/bugs/unreadable_manifest_fails_backups_unseen.py`).
+- **Found by** a model acting as tester (`cases/backups/unreadable_manifest_works_or_is_shown.py`).
 - **Cause.** After a start only a backup reads these files, and its error went to the caller alone. Each file had its own code, so no place could say how to replace one.
 - **Fix.** One table gives each of the store's small files its data from memory. A backup takes it from there, and `DiskError` is set until a commit has written the file anew, on other sectors.
   The settings, the key, the line and the budget are written anew too, and hints are removed. For those, the backup that met the fault fails, and the error stays until they can be read.

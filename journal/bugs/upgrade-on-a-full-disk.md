@@ -1,6 +1,6 @@
 # The old release opened a folder that was upgraded on a full disk
 
-- **Found by** a model acting as tester, on real nodes (`cases/bugs/upgrade_format3_on_full_disk.py`). c127f9f has it too.
+- **Found by** a model acting as tester, on real nodes (`cases/upgrade/format3_upgrade_outlasts_full_disk.py`). c127f9f has it too.
 - **How it showed.** The new version started on a full disk, got room, and saved 10 messages. The old binary then opened the folder, and its `Join` shelved the outbox. The other member got 0 of 10.
 - **Cause.** Only the format of the file `key` makes an old version refuse a folder. A failure to renew it was ignored until the next start.
 - **Fix.** `store/disk/gate` lets no byte be written until the key is renewed, and each write tries that first. A backup always holds a renewed key.

@@ -1,6 +1,6 @@
 # Brief wakers never got a gap back on a thin line, or if the keepers lacked it
 
-- **Found by** a model acting as tester, at aa13b6f9 (`cases/bugs/thin_visitor_never_refills_gap.py`, `visitor_never_asks_members_for_gap.py`).
+- **Found by** a model acting as tester, at aa13b6f9 (`cases/short_wakes/slow_line_refills_gap.py`, `gaps/phone_without_links_asks_members.py`).
 - **How it showed** (real). At 200 kbit/s, twelve wakes downloaded 1 MB and brought none of 19 messages of 10 KB. Another phone linked in none of 16 wakes, although only a member held its 40 lines.
 - **Cause.** A look asked for a page of 64 KB or more, and cancelled it after 2 s. And only gaps that had never spread counted as a reason to link.
 - **Fix.** Pages begin at 6 KB and grow while they come quickly. A long bundle comes in parts, which are stored. The refill goes on after its look has ended. What two keepers lack is a reason to link.
@@ -11,7 +11,7 @@
 
 ## The refill then kept the news away
 
-With that fix, `old_gap_keeps_news_from_visitor` failed 3 of 6 runs (real). After each page, the usual pass saw the parked bundles' cites before the commit had stored them as gaps, and fetched on. In the next wake it did that ahead of the news.
+With that fix, `gaps/old_gap_holds_up_no_news` failed 3 of 6 runs (real). After each page, the usual pass saw the parked bundles' cites before the commit had stored them as gaps, and fetched on. In the next wake it did that ahead of the news.
 
 | Try | Runs of that case that passed (real) |
 | --- | --- |
