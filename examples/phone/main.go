@@ -1,7 +1,7 @@
 // Phone is the chat app of docs/tutorial.md. It uses only package mobile, as an Android or iOS app does.
 // The program runs the app on two pretend phones, and prints their screens:
 //
-//	skein fleet local ~/trial --push-gateway http://127.0.0.1:7480 &
+//	skein fleet local ~/trial --push-gateway http://127.0.0.1:7470 &
 //	go run ./examples/phone ~/trial/pass
 //
 // Without a pass it stops after the steps that need no keepers.
@@ -17,7 +17,7 @@ import (
 )
 
 // gatewayAddress is where the program takes the keepers' pushes, in place of a push service.
-const gatewayAddress = "127.0.0.1:7480"
+const gatewayAddress = "127.0.0.1:7470"
 
 func main() {
 	if len(os.Args) > 2 {
