@@ -2,77 +2,31 @@ package skein
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"log/slog"
-	"net/netip"
-	"sync"
 
-	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/logqueue"
 	"kestrel.example/skein/internal/net/introducer"
+	"kestrel.example/skein/internal/node"
 )
 
 // Introducer is a public node that tells the members of any channel of each other, helps them through
 // NATs, and relays their sealed packets as a last resort. It holds no secret and stores nothing.
 type Introducer struct {
-	mu     sync.Mutex // guards all below
-	socket socket
-	alarm  alarm
-	server *introducer.Server
+	inner *node.Introducer
 }
 
 // IntroducerStats describes an introducer's load.
 type IntroducerStats = introducer.Stats
 
 // NewIntroducer returns an introducer that will answer on conn.
-func NewIntroducer(conn Conn) *Introducer {
-	in := &Introducer{socket: socket{conn: tuned(conn), serves: new(wire.Key)}}
-	in.server = introducer.New(0, rand.Reader, &in.socket)
-	return in
-}
+func NewIntroducer(conn Conn) *Introducer { return &Introducer{node.NewIntroducer(conn)} }
 
 // ServeIntroducer is NewIntroducer(conn).Serve(ctx).
 func ServeIntroducer(ctx context.Context, conn Conn) error { return NewIntroducer(conn).Serve(ctx) }
 
 // Serve answers until ctx ends, and then closes the socket. Call it once.
-func (in *Introducer) Serve(ctx context.Context) (err error) {
-	if in.alarm, err = newAlarm(); err != nil {
-		return errors.Join(err, in.socket.conn.Close())
-	}
-	context.AfterFunc(ctx, in.alarm.timer.Close)
-	log, flushLog := logqueue.New(slog.Default())
-	defer flushLog()
-	in.socket.reader.Go(func() { readPackets(in.socket.conn, ctx.Done(), log, in.receive) })
-	in.tick()
-	in.alarm.run(in.tick)
-	defer in.socket.reader.Wait()
-	return in.socket.conn.Close()
-}
+func (in *Introducer) Serve(ctx context.Context) (err error) { return in.inner.Serve(ctx) }
 
 // Stats returns the introducer's load, and its traffic since it started.
 func (in *Introducer) Stats() (IntroducerStats, Traffic) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.server.Stats(), in.socket.traffic
-}
-
-func (in *Introducer) step(call func(mono.Time)) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	now := in.alarm.now()
-	call(now)
-	in.alarm.ringBy(now, in.server.Deadline())
-}
-
-func (in *Introducer) receive(from netip.AddrPort, data []byte) {
-	in.step(func(now mono.Time) { in.server.Receive(now, from, in.socket.arrived(from, data)) })
-}
-
-func (in *Introducer) tick() {
-	in.step(func(now mono.Time) {
-		in.alarm.rang()
-		in.server.Tick(now)
-	})
+	stats, traffic := in.inner.Stats()
+	return stats, Traffic(traffic)
 }

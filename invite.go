@@ -70,7 +70,7 @@ func mergeIntroducers(addrs []netip.AddrPort, names []string, moreAddrs []netip.
 			names = append(names, name)
 		}
 	}
-	addrs = mergeAddrs(addrs, moreAddrs)
+	addrs = invite.MergeAddrs(addrs, moreAddrs)
 	return addrs[:min(len(addrs), invite.MaxAddrs-len(names))], names
 }
 

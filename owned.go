@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/each"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
@@ -27,7 +28,7 @@ func (n *Node) CreateOwned(key, name string, owner ed25519.PrivateKey, introduce
 	var ownership record.Ownership
 	rand.Read(ownership.Salt[:])
 	rand.Read(ownership.Seed[:])
-	n.engine.Found(&ownership, owner)
+	n.driver.Engine.Found(&ownership, owner)
 	return n.create(key, Invite{Secret: ownership.Secret(), Name: name, owned: &ownership}, introducers, options)
 }
 
@@ -146,12 +147,12 @@ func (c *Channel) pageOf(list func(*policy.State) []policy.Member, after Key, li
 	var members []policy.Member
 	err := c.withPolicy(func(s *policy.State) { members = list(s) })
 	members = slices.DeleteFunc(members, func(m policy.Member) bool { return bytes.Compare(m.Key[:], after[:]) <= 0 })
-	return convert(members[:min(len(members), max(limit, 0))], publicMember), err
+	return each.Map(members[:min(len(members), max(limit, 0))], publicMember), err
 }
 
 // Invites returns the key of each invite to an owned channel that still admits, with the role that it gives.
 func (c *Channel) Invites() (invites []Member, err error) {
-	err = c.withPolicy(func(s *policy.State) { invites = convert(s.Invites(), publicMember) })
+	err = c.withPolicy(func(s *policy.State) { invites = each.Map(s.Invites(), publicMember) })
 	return invites, err
 }
 
@@ -186,7 +187,7 @@ func (c *Channel) change(at minutes.Place) *Message {
 		change.Keys = append(change.Keys, Key(key))
 	}
 	for _, redact := range at.Change.Redacts {
-		change.Posts = append(change.Posts, convert(state.Posts(redact), func(p wire.PostID) PostID { return PostID(p) })...)
+		change.Posts = append(change.Posts, each.Map(state.Posts(redact), func(p wire.PostID) PostID { return PostID(p) })...)
 	}
 	return &Message{Position: Position(at.At), Channel: c.id, Change: change}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel.example/skein/internal/base/each"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
@@ -120,7 +121,7 @@ func (p Preview) page(ctx context.Context, asked preview.Request, limit int) (pa
 		if err = failed; err != nil {
 			break
 		}
-		messages := convert(reply.Entries, p.channel.entry)
+		messages := each.Map(reply.Entries, p.channel.entry)
 		for i := range messages {
 			bytes += messages[i].size()
 		}
@@ -212,7 +213,7 @@ func (c *Channel) Summary(ctx context.Context) (Summary, error) {
 		return s, err
 	}
 	hidden := func(m Message) bool { return m.Void || m.Erased }
-	newest := c.mark(convert(reply.Entries, c.entry))
+	newest := c.mark(each.Map(reply.Entries, c.entry))
 	if len(newest) > 0 && hidden(newest[0]) { // its keeper had yet to hear of the ban or the redaction
 		if newest, err = c.Preview().Before(ctx, newest[0].Position, summaryLookBack); err != nil {
 			s.Err = err
@@ -240,9 +241,9 @@ func (n *Node) Summaries(ctx context.Context) ([]Summary, error) {
 		asking.Go(func() { summaries[i], _ = c.Summary(ctx) })
 	}
 	asking.Wait()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.closed {
+	n.driver.Mu.Lock()
+	defer n.driver.Mu.Unlock()
+	if n.driver.Closed {
 		return nil, ErrClosed
 	}
 	return summaries, nil

@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"fmt"
@@ -15,7 +15,8 @@ import (
 // stallGrace is how long a caller waits for the mutex in any case. A process that was frozen needs it to end its step.
 const stallGrace = 500 * time.Millisecond
 
-var errStalled = fmt.Errorf("the disk does not answer: it has held up the whole node for over %v", diskPatience)
+// ErrStalled is the disk error of a node that is stalled.
+var ErrStalled = fmt.Errorf("the disk does not answer: it has held up the whole node for over %v", diskPatience)
 
 // stallWatch tells a step that has stalled from one that is merely under way.
 type stallWatch struct {
@@ -30,61 +31,61 @@ type stallWatch struct {
 
 // lockWatchfully waits for the mutex, and sees to it that a stall is found although nobody asks for the status.
 // A node in which no step has to wait sets no timer.
-func (n *Node) lockWatchfully() {
-	n.stall.waiting.Add(1)
-	n.armStallWatch()
-	n.mu.Lock()
-	n.stall.waiting.Add(-1)
+func (d *Driver) lockWatchfully() {
+	d.stall.waiting.Add(1)
+	d.armStallWatch()
+	d.Mu.Lock()
+	d.stall.waiting.Add(-1)
 }
 
-func (n *Node) armStallWatch() {
-	if n.stall.armed.Load() || n.stall.armed.Swap(true) {
+func (d *Driver) armStallWatch() {
+	if d.stall.armed.Load() || d.stall.armed.Swap(true) {
 		return
 	}
 	time.AfterFunc(diskPatience, func() {
-		n.glance(func(mono.Time) {})
-		if n.stall.armed.Store(false); n.stall.waiting.Load() > 0 {
-			n.armStallWatch()
+		d.StepUnlessStalled(func(mono.Time) {})
+		if d.stall.armed.Store(false); d.stall.waiting.Load() > 0 {
+			d.armStallWatch()
 		}
 	})
 }
 
-// glance runs call under the node's mutex, unless the node is stalled. It reports whether it did.
-func (n *Node) glance(call func(now mono.Time)) bool {
-	if !n.mu.TryLock() && !n.lockUnlessStalled() {
+// StepUnlessStalled runs call under the node's mutex, unless the node is stalled. It reports whether it did.
+func (d *Driver) StepUnlessStalled(call func(now mono.Time)) bool {
+	if !d.Mu.TryLock() && !d.lockUnlessStalled() {
 		return false
 	}
-	now := n.beginStep()
-	defer n.unlock(now)
+	now := d.noticePause()
+	defer d.EndStep(now)
 	call(now)
 	return true
 }
 
-func (n *Node) lockUnlessStalled() bool {
-	if n.stall.found.Load() {
+func (d *Driver) lockUnlessStalled() bool {
+	if d.stall.found.Load() {
 		return false
 	}
 	locked, gone := make(chan struct{}), make(chan struct{})
 	go func() {
-		n.mu.Lock()
+		d.Mu.Lock()
 		select {
 		case locked <- struct{}{}:
 		case <-gone:
-			n.stall.found.Store(false)
-			n.mu.Unlock()
+			d.stall.found.Store(false)
+			d.Mu.Unlock()
 		}
 	}()
 	for {
-		began := n.stall.began.Load()
+		began := d.stall.began.Load()
 		select {
 		case <-locked:
 			return true
 		case <-time.After(stallGrace):
 		}
-		if n.stall.began.Load() == began && n.alarm.now().Sub(mono.Time(began)) >= diskPatience {
-			if !n.stall.found.Swap(true) {
-				n.log.Error("the node is stalled", "error", errStalled)
-				n.watchers.stirAll()
+		if d.stall.began.Load() == began && d.alarm.now().Sub(mono.Time(began)) >= diskPatience {
+			if !d.stall.found.Swap(true) {
+				d.Log.Error("the node is stalled", "error", ErrStalled)
+				d.owner.StatusChanged()
 			}
 			close(gone)
 			return false
@@ -92,21 +93,24 @@ func (n *Node) lockUnlessStalled() bool {
 	}
 }
 
-// note is a value as it was last seen, which can be read while the node is stalled.
-type note[T any] struct {
+// Note is a value as it was last seen, which can be read while the node is stalled.
+type Note[T any] struct {
 	mu    sync.Mutex
 	value T
 }
 
-func (n *note[T]) get() T {
+// Get returns the value.
+func (n *Note[T]) Get() T {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.value
 }
 
-func (n *note[T]) set(value T) { n.change(func(noted *T) { *noted = value }) }
+// Set replaces the value.
+func (n *Note[T]) Set(value T) { n.Change(func(noted *T) { *noted = value }) }
 
-func (n *note[T]) change(edit func(*T)) {
+// Change edits the value in place.
+func (n *Note[T]) Change(edit func(*T)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	edit(&n.value)

@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"errors"

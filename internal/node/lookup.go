@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"cmp"
@@ -11,8 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/skein/internal/base/each"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/net/directory"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/net/udp"
@@ -33,38 +35,9 @@ const (
 	lookupTimeout = 10 * time.Second
 )
 
-// IntroducerStatus says whether one introducer answers this node.
-type IntroducerStatus struct {
-	// Name is "host:port", with an address or a DNS name, or a tunnel's "wss://host".
-	Name string
-	// State is "reachable", "unreachable", or "untried" before its first answer and while it is held in reserve.
-	State string
-}
-
-func publicIntroducer(in directory.Introducer) IntroducerStatus {
-	return IntroducerStatus{in.Name, in.State.String()}
-}
-
-// SetIntroducers gives the node introducers, each as "host:port" with an address or a DNS name. New channels
-// take them unless they are given others, and every channel falls back on them. They last until Close.
-func (n *Node) SetIntroducers(list ...string) error {
-	err := ErrClosed
-	n.step(func(e *engine.Node, now mono.Time) { err = e.Directory.SetOwn(now, list) })
-	return err
-}
-
-// SetIntroducers replaces the channel's introducers, each as "host:port" with an address or a DNS name. It returns
-// once that is on disk. Every member follows as soon as it has a link, and later invites name the new ones.
-func (c *Channel) SetIntroducers(list ...string) error {
-	if c.owned {
-		return c.Admin().move(list)
-	}
-	return c.durably(func(now mono.Time) error { return c.inner.SetIntroducers(now, list) })
-}
-
 // finder keeps the answers fresh for all names that a node needs, and logs which introducers answer.
 type finder struct {
-	node     *Node
+	driver   *Driver
 	resolver rig.Resolver
 	ctx      context.Context //nolint:containedctx // it stands for the node's life
 	stop     context.CancelFunc
@@ -99,8 +72,8 @@ type finding struct {
 	busy, failing     atomic.Bool
 }
 
-func newFinder(n *Node, resolver rig.Resolver) *finder {
-	f := &finder{node: n, resolver: cmp.Or[rig.Resolver](resolver, net.DefaultResolver), poked: make(chan struct{}, 1)}
+func newFinder(d *Driver, resolver rig.Resolver) *finder {
+	f := &finder{driver: d, resolver: cmp.Or[rig.Resolver](resolver, net.DefaultResolver), poked: make(chan struct{}, 1)}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f
 }
@@ -113,10 +86,10 @@ func (f *finder) poke() {
 }
 
 func (f *finder) networkChanged() {
-	if s, ok := f.node.socket.conn.(*udp.Socket); ok {
+	if s, ok := f.driver.socket.conn.(*udp.Socket); ok {
 		s.NetworkChanged()
 	}
-	f.node.way.Stir()
+	f.driver.way.Stir()
 	f.stale.Store(true)
 	f.poke()
 }
@@ -130,8 +103,8 @@ func (f *finder) run() {
 	var running sync.WaitGroup
 	defer running.Wait()
 	for {
-		if s, ok := f.node.socket.conn.(*udp.Socket); f.slept.Swap(false) && ok && s.Moved() {
-			f.node.NetworkChanged()
+		if s, ok := f.driver.socket.conn.(*udp.Socket); f.slept.Swap(false) && ok && s.Moved() {
+			f.driver.NetworkChanged()
 		}
 		var due <-chan time.Time
 		if wait := f.review(&running); wait > 0 {
@@ -183,13 +156,13 @@ func (found *finding) pause(l lookup, now time.Time, rarest time.Duration) time.
 func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 	var introducers []directory.Introducer
 	var asleep, connecting, offline, unresolved bool
-	f.node.step(func(e *engine.Node, _ mono.Time) {
+	f.driver.Step(func(e *engine.Node, _ mono.Time) {
 		introducers, asleep, offline = e.Directory.All(), e.Asleep(), e.Alone()
 		connecting = slices.ContainsFunc(e.Channels(), (*engine.Channel).Awake)
 		unresolved = slices.ContainsFunc(introducers, func(in directory.Introducer) bool { return in.Doubted && len(e.Directory.Addrs(in.Name)) == 0 })
 	})
 	if unresolved && connecting { // DNS may be blocked as well
-		f.node.way.Doubt()
+		f.driver.way.Doubt()
 	}
 	f.logChanges(introducers)
 	for _, in := range introducers {
@@ -198,7 +171,7 @@ func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 			lookups = append(lookups, f.introducer(in, host, port))
 		}
 	}
-	if s, ok := f.node.socket.conn.(*udp.Socket); ok && s.NeedsNAT64() && connecting {
+	if s, ok := f.driver.socket.conn.(*udp.Socket); ok && s.NeedsNAT64() && connecting {
 		lookups = append(lookups, nat64Prefix(s, offline))
 	}
 	if f.advertise != nil && !asleep {
@@ -212,7 +185,7 @@ func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 
 func (f *finder) introducer(in directory.Introducer, host string, port uint16) lookup {
 	use := func(ips []netip.Addr) error {
-		f.node.step(func(e *engine.Node, now mono.Time) { e.Directory.Resolved(now, in.Name, atPort(ips, port)) })
+		f.driver.Step(func(e *engine.Node, now mono.Time) { e.Directory.Resolved(now, in.Name, atPort(ips, port)) })
 		return nil
 	}
 	doubted := in.Doubted || f.states[in.Name] == mesh.Unreachable // until a new address has answered
@@ -231,9 +204,9 @@ func nat64Prefix(s *udp.Socket, offline bool) lookup {
 
 // atPort returns the dialable addresses among ips, IPv4 first.
 func atPort(ips []netip.Addr, port uint16) []netip.AddrPort {
-	addrs := convert(ips, func(ip netip.Addr) netip.AddrPort { return netip.AddrPortFrom(ip.Unmap(), port) })
+	addrs := each.Map(ips, func(ip netip.Addr) netip.AddrPort { return netip.AddrPortFrom(ip.Unmap(), port) })
 	slices.SortFunc(addrs, netip.AddrPort.Compare)
-	return mergeAddrs(addrs)
+	return invite.MergeAddrs(addrs)
 }
 
 func (f *finder) logChanges(introducers []directory.Introducer) {
@@ -246,9 +219,9 @@ func (f *finder) logChanges(introducers []directory.Introducer) {
 		switch in.State {
 		case f.states[in.Name], mesh.Untried:
 		case mesh.Reachable:
-			f.node.log.Info("an introducer answers", "introducer", in.Name)
+			f.driver.Log.Info("an introducer answers", "introducer", in.Name)
 		default:
-			f.node.log.Warn("an introducer does not answer", "introducer", in.Name)
+			f.driver.Log.Warn("an introducer does not answer", "introducer", in.Name)
 		}
 	}
 	f.states = states
@@ -264,8 +237,16 @@ func (f *finder) resolve(l lookup, found *finding) {
 	ips, err := f.addresses(l.host)
 	err = cmp.Or(err, l.use(ips))
 	if !found.failing.Swap(err != nil) && err != nil && f.ctx.Err() == nil {
-		f.node.log.Warn("cannot look up "+l.what, "name", l.name, "error", err)
+		f.driver.Log.Warn("cannot look up "+l.what, "name", l.name, "error", err)
 	}
 	found.busy.Store(false)
 	f.poke()
+}
+
+// NetworkChanged has all names looked up again, and the neighbours told of a new address.
+func (d *Driver) NetworkChanged() {
+	d.Step(func(e *engine.Node, now mono.Time) {
+		d.finder.networkChanged()
+		e.NetworkChanged(now)
+	})
 }

@@ -24,13 +24,13 @@ func (n *Node) SetDiskBudget(bytes int64) error {
 	if bytes < 0 {
 		return errors.New("the disk budget is negative")
 	}
-	return n.request(func(now mono.Time, done func(error)) { n.engine.SetBudget(now, bytes, done) })
+	return n.request(func(now mono.Time, done func(error)) { n.driver.Engine.SetBudget(now, bytes, done) })
 }
 
 // ForgetLeft deletes what the node keeps of the channels that it has left: see [NodeStatus.LeftBytes]. If it joins one
 // again, it knows an idempotency key only once that message is back, and a new message need not follow its old ones.
 // Under a disk budget they take a quarter at most, and those that were left first are forgotten first.
-func (n *Node) ForgetLeft() error { return n.request(n.engine.ForgetLeft) }
+func (n *Node) ForgetLeft() error { return n.request(n.driver.Engine.ForgetLeft) }
 
 // Backup writes the node's folder to w as a tar file, while the node goes on working. Unpacked, it opens
 // like the folder of a node that lost power as the call began, and then recovers what it sent later: see
@@ -40,34 +40,34 @@ func (n *Node) ForgetLeft() error { return n.request(n.engine.ForgetLeft) }
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	var files *lender.Lender
 	select {
-	case files = <-n.idle:
+	case files = <-n.driver.Idle:
 	case <-ctx.Done():
 		return fmt.Errorf("back up: %w", ctx.Err())
-	case <-n.done:
+	case <-n.driver.Done:
 		return fmt.Errorf("back up: %w", ErrClosed)
 	}
 	defer func() {
 		if err := files.Recall(); err != nil {
-			n.log.Warn("files of a channel that was left during a backup stay until the next start", "error", err)
+			n.driver.Log.Warn("files of a channel that was left during a backup stay until the next start", "error", err)
 		}
-		n.idle <- files
+		n.driver.Idle <- files
 	}()
-	joins := n.asideJoins.Load()
+	joins := n.driver.AsideJoins.Load()
 	snapshot, err := n.snapshot(ctx, files)
 	if err != nil {
 		return fmt.Errorf("back up: %w", err)
 	}
-	defer n.step(func(*engine.Node, mono.Time) { snapshot.Release() })
+	defer n.driver.Step(func(*engine.Node, mono.Time) { snapshot.Release() })
 	buffered, began := bufio.NewWriterSize(w, backupBuffer), time.Now()
 	archive, buffer := tar.NewWriter(buffered), make([]byte, backupBuffer)
 	err = snapshot.Each(func(name string, size int64, content io.Reader) error {
 		// Once this node has closed, another may have changed the files. The key, which comes last, then stays out.
 		select {
-		case <-n.done:
+		case <-n.driver.Done:
 			return ErrClosed
 		default:
 		}
-		if n.asideJoins.Load() != joins {
+		if n.driver.AsideJoins.Load() != joins {
 			return errors.New("a channel that was set aside was joined again meanwhile, which may have changed its files: try again")
 		}
 		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: began}); err != nil {
@@ -87,15 +87,15 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 
 // snapshot first lets retention do what is due, which backups in a row would otherwise hold off for good.
 func (n *Node) snapshot(ctx context.Context, files *lender.Lender) (*engine.Snapshot, error) {
-	n.step(func(e *engine.Node, now mono.Time) { e.AwaitTidy(now, true) })
-	defer n.step(func(e *engine.Node, now mono.Time) { e.AwaitTidy(now, false) })
+	n.driver.Step(func(e *engine.Node, now mono.Time) { e.AwaitTidy(now, true) })
+	defer n.driver.Step(func(e *engine.Node, now mono.Time) { e.AwaitTidy(now, false) })
 	for ctx.Err() == nil {
 		var snapshot *engine.Snapshot
 		err := n.request(func(now mono.Time, done func(error)) {
-			n.engine.BetweenCommits(now, func() {
+			n.driver.Engine.BetweenCommits(now, func() {
 				var err error
-				if n.engine.Tidy() {
-					snapshot, err = n.engine.Snapshot()
+				if n.driver.Engine.Tidy() {
+					snapshot, err = n.driver.Engine.Snapshot()
 				}
 				if snapshot != nil {
 					snapshot.Borrow(files.Lend)

@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"context"
@@ -17,7 +17,7 @@ func (f resolverFunc) LookupNetIP(context.Context, string, string) ([]netip.Addr
 
 func TestNAT64PrefixIsLookedUpAgainSoonUntilAnAnswerShowsIt(t *testing.T) {
 	for answer, learnt := range map[string]bool{"": false, "192.0.0.170": false, "2001:db8:64::c000:aa": true} {
-		f := newFinder(&Node{log: slog.New(slog.DiscardHandler)}, resolverFunc(func() ([]netip.Addr, error) {
+		f := newFinder(&Driver{Log: slog.New(slog.DiscardHandler)}, resolverFunc(func() ([]netip.Addr, error) {
 			if answer == "" {
 				return nil, errors.New("no answer")
 			}

@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/base/each"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/hosts"
@@ -27,23 +28,19 @@ const tunnelFile = "tunnel"
 // tunnelStall is how long TCP holds packets back to repair a loss or two. Taken for a queue, that would slow a catch-up fivefold.
 const tunnelStall = 500 * time.Millisecond
 
-// Way says how a node's packets travel.
-type Way struct {
-	// State is "udp", "tunnel", or "blocked" while nobody answers over UDP and no tunnel opens.
-	State string
-	// Tunnel is the one in use, as "wss://host". A node that sleeps tries it first when it wakes.
-	Tunnel string
-	// Error says why each tunnel has failed, while no introducer or keeper answers over UDP.
-	Error string
-}
+// Way says how a node's packets travel. skein.Way describes the fields.
+type Way struct{ State, Tunnel, Error string }
 
-// SetProxy replaces [Options.Proxy], as when the device is on another network. A tunnel that works stays open.
-func (n *Node) SetProxy(url string) error { return n.way.SetProxy(url) }
+// Way never waits.
+func (d *Driver) Way() Way { return d.way.status() }
+
+// SetProxy replaces Config.Proxy.
+func (d *Driver) SetProxy(url string) error { return d.way.SetProxy(url) }
 
 // way joins a node to the part that moves its packets into a tunnel.
 type way struct {
 	*fallback.Way
-	node    *Node
+	driver  *Driver
 	fsys    disk.FS
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -55,31 +52,31 @@ type way struct {
 }
 
 // openWay readies a node's tunnels, once it has its key. A node that says it is public uses none.
-func (n *Node) openWay(o Options, fsys disk.FS) error {
-	w := &n.way
-	config := fallback.Config{Guess: o.Conn == nil && o.hooks.Resolver == nil, Roots: o.TunnelRoots, Last: o.hooks.Tunnel}
-	if s, ok := n.socket.conn.(*udp.Socket); ok {
+func (d *Driver) openWay(c Config, fsys disk.FS) error {
+	w := &d.way
+	config := fallback.Config{Guess: c.Conn == nil && c.Hooks.Resolver == nil, Roots: c.TunnelRoots, Last: c.Hooks.Tunnel}
+	if s, ok := d.socket.conn.(*udp.Socket); ok {
 		config.NAT64 = s.Translate
 	}
-	used := !o.NoTunnel && o.Advertise == "" && o.keep == nil
+	used := !c.NoTunnel && c.Advertise == "" && c.Keep == nil
 	if used {
 		stored, _ := smallfile.Read(fsys, tunnelFile)
 		if hosts.IsTunnel(string(stored)) {
 			config.Last = string(stored)
 		}
 	}
-	w.Way, w.node, w.fsys, w.stored = fallback.New(w, config), n, fsys, config.Last
+	w.Way, w.driver, w.fsys, w.stored = fallback.New(w, config), d, fsys, config.Last
 	if w.logged = (Way{State: "udp"}); used {
-		n.socket.way = w.Way
+		d.socket.way = w.Way
 	}
-	if o.keep != nil {
-		n.socket.serves = new(n.engine.Key())
+	if c.Keep != nil {
+		d.socket.serves = new(d.Engine.Key())
 	}
-	return w.SetProxy(o.Proxy)
+	return w.SetProxy(c.Proxy)
 }
 
 func (w *way) start() {
-	if w.node.socket.way != nil {
+	if w.driver.socket.way != nil {
 		var ctx context.Context
 		ctx, w.stop = context.WithCancel(context.Background())
 		w.running.Go(func() { w.Run(ctx) })
@@ -96,7 +93,10 @@ func (w *way) close() {
 
 func (w *way) status() Way {
 	s := w.Status()
-	public := Way{"udp", s.Tunnel, errorText(s.Err)}
+	public := Way{State: "udp", Tunnel: s.Tunnel}
+	if s.Err != nil {
+		public.Error = s.Err.Error()
+	}
 	if s.Blocked {
 		public.State = "blocked"
 	} else if s.Tunnel != "" {
@@ -106,15 +106,15 @@ func (w *way) status() Way {
 }
 
 func (w *way) Servers() (servers []fallback.Server, needs []fallback.Need, awake bool) {
-	w.node.step(func(e *engine.Node, _ mono.Time) {
+	w.driver.Step(func(e *engine.Node, _ mono.Time) {
 		keepers := keeperServers{}
 		introducer := func(in directory.Introducer) fallback.Server {
 			return fallback.Server{Name: in.Name, Addrs: e.Directory.Addrs(in.Name), Doubted: in.Doubted}
 		}
 		for _, c := range slices.DeleteFunc(e.Channels(), func(c *engine.Channel) bool { return !c.Awake() }) {
 			needs = append(needs, fallback.Need{
-				Keepers:     convert(keepersOf(c), func(k fleet.Keeper) fallback.Server { return keepers.add(k, c.Fleet()) }),
-				Introducers: convert(introducersOf(e, c), introducer), Troubled: troubled(e, c),
+				Keepers:     each.Map(KeepersOf(c), func(k fleet.Keeper) fallback.Server { return keepers.add(k, c.Fleet()) }),
+				Introducers: each.Map(introducersOf(e, c), introducer), Troubled: troubled(e, c),
 			})
 		}
 		var called fallback.Need // as by an attach
@@ -125,7 +125,7 @@ func (w *way) Servers() (servers []fallback.Server, needs []fallback.Need, awake
 			}
 		}
 		if awake = len(needs)+len(keepers) > 0; awake {
-			servers, needs = slices.AppendSeq(convert(e.Directory.All(), introducer), maps.Values(keepers)), append(needs, called)
+			servers, needs = slices.AppendSeq(each.Map(e.Directory.All(), introducer), maps.Values(keepers)), append(needs, called)
 			for _, name := range leftIntroducers {
 				if !slices.ContainsFunc(servers, func(s fallback.Server) bool { return s.Name == name }) {
 					servers = append(servers, fallback.Server{Name: name})
@@ -170,20 +170,20 @@ func troubled(e *engine.Node, c *engine.Channel) bool {
 	introducers := introducersOf(e, c)
 	if len(introducers) == 0 {
 		awaited, _ := e.Called()
-		return len(keepersOf(c)) > 0 || stalled && len(awaited) > 0
+		return len(KeepersOf(c)) > 0 || stalled && len(awaited) > 0
 	}
 	return stalled || !slices.ContainsFunc(introducers, func(in directory.Introducer) bool { return in.State == mesh.Reachable })
 }
 
 func (w *way) Troubled() (found bool) {
-	w.node.step(func(e *engine.Node, _ mono.Time) {
+	w.driver.Step(func(e *engine.Node, _ mono.Time) {
 		found = slices.ContainsFunc(e.Channels(), func(c *engine.Channel) bool { return troubled(e, c) })
 	})
 	return found
 }
 
-// keepersOf returns a channel's keepers by the fleet's list, or else by the invite.
-func keepersOf(c *engine.Channel) []fleet.Keeper {
+// KeepersOf returns a channel's keepers by the fleet's list, or else by the invite.
+func KeepersOf(c *engine.Channel) []fleet.Keeper {
 	if list := c.Fleet(); list != nil {
 		seats := list.Seats(c.ID())
 		return seats[:]
@@ -192,54 +192,62 @@ func keepersOf(c *engine.Channel) []fleet.Keeper {
 }
 
 func (w *way) SendUDP(to netip.AddrPort, packet []byte) {
-	w.node.step(func(*engine.Node, mono.Time) { w.node.socket.write(to, packet) })
+	w.driver.Step(func(*engine.Node, mono.Time) { w.driver.socket.write(to, packet) })
 }
 
 func (w *way) Receive(from netip.AddrPort, packet []byte) {
-	w.node.step(func(e *engine.Node, now mono.Time) {
-		w.node.socket.traffic.received(packet)
+	w.driver.Step(func(e *engine.Node, now mono.Time) {
+		w.driver.socket.traffic.received(packet)
 		e.Receive(now, from, packet)
 	})
 }
 
 func (w *way) Resolved(name string, addrs []netip.AddrPort) {
-	w.node.step(func(e *engine.Node, now mono.Time) { e.Directory.Resolved(now, name, addrs) })
+	w.driver.Step(func(e *engine.Node, now mono.Time) { e.Directory.Resolved(now, name, addrs) })
 }
 
 // Moved makes a member in a tunnel as sparing as a metered one, so that it neither carries nor relays.
 func (w *way) Moved(tunnelled bool) {
-	w.node.step(func(e *engine.Node, now mono.Time) {
+	w.driver.Step(func(e *engine.Node, now mono.Time) {
 		if w.tunnelled = tunnelled; tunnelled {
 			e.SetStall(tunnelStall)
 		} else {
 			e.SetStall(0)
 		}
-		e.SetMetered(now, w.node.metered || tunnelled)
+		e.SetMetered(now, w.driver.Metered || tunnelled)
 		e.NetworkChanged(now)
 	})
 }
 
 // Changed logs a new status, shows it to watchers, and stores the tunnel for the next start.
 func (w *way) Changed() {
-	n, status := w.node, w.status()
+	d, status := w.driver, w.status()
 	if status == w.logged {
 		return
 	}
 	switch {
 	case status.State == w.logged.State && status.Tunnel == w.logged.Tunnel:
 	case status.State == "blocked":
-		n.log.Warn("UDP seems blocked, and no tunnel opens", "error", status.Error)
+		d.Log.Warn("UDP seems blocked, and no tunnel opens", "error", status.Error)
 	case status.State == "tunnel":
-		n.log.Info("UDP seems blocked, so packets go through a tunnel", "tunnel", status.Tunnel)
+		d.Log.Info("UDP seems blocked, so packets go through a tunnel", "tunnel", status.Tunnel)
 	default:
-		n.log.Info("UDP works again")
+		d.Log.Info("UDP works again")
 	}
 	w.logged = status
-	n.step(func(e *engine.Node, _ mono.Time) {
+	d.Step(func(e *engine.Node, _ mono.Time) {
 		e.Directory.Tunnel = status.Tunnel
-		n.watchers.stirAll()
+		d.owner.StatusChanged()
 	})
 	if status.Error == "" && status.Tunnel != w.stored && smallfile.Write(w.fsys, tunnelFile, []byte(status.Tunnel)) == nil {
 		w.stored = status.Tunnel
 	}
+}
+
+// SetMetered takes the app's word on whether data is dear. A node in a tunnel is sparing in any case.
+func (d *Driver) SetMetered(metered bool) {
+	d.Step(func(e *engine.Node, now mono.Time) {
+		d.Metered = metered
+		e.SetMetered(now, metered || d.way.tunnelled)
+	})
 }

@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"runtime"
@@ -40,15 +40,15 @@ func (j *jobs) waited() (sum time.Duration) {
 }
 
 // offload runs a job with the mutex free, on at most one goroutine for each thread.
-func (n *Node) offload(job offload.Job) {
-	j := &n.jobs
+func (d *Driver) offload(job offload.Job) {
+	j := &d.jobs
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	switch {
 	case job.Waits:
-		n.workers.Go(func() {
+		d.Workers.Go(func() {
 			job.Run()
-			n.step(func(e *engine.Node, now mono.Time) { e.FinishJob(now, job) })
+			d.Step(func(e *engine.Node, now mono.Time) { e.FinishJob(now, job) })
 		})
 	case len(j.idle) > 0:
 		last := len(j.idle) - 1
@@ -58,21 +58,21 @@ func (n *Node) offload(job offload.Job) {
 		inbox := make(chan offload.Job, 1)
 		inbox <- job
 		j.workers++
-		n.workers.Go(func() { n.work(inbox) })
+		d.Workers.Go(func() { d.work(inbox) })
 	default:
 		j.waiting = append(j.waiting, waitingJob{job, time.Now()})
 	}
 }
 
 // work runs jobs until the node closes. A new goroutine for each would have to grow its stack each time.
-func (n *Node) work(inbox chan offload.Job) {
+func (d *Driver) work(inbox chan offload.Job) {
 	for {
 		select {
-		case <-n.done:
+		case <-d.Done:
 			return
 		case job := <-inbox:
-			n.finish(n.jobs.run(job))
-			n.jobs.next(inbox)
+			d.finish(d.jobs.run(job))
+			d.jobs.next(inbox)
 			if len(inbox) > 0 { // busy workers would otherwise keep the threads from the packets for 10 ms
 				runtime.Gosched()
 			}
@@ -120,9 +120,9 @@ func (j *jobs) next(inbox chan offload.Job) {
 
 // finish gives the engine jobs that have run, unless another worker will. If each waited for the node's mutex, a busy node
 // would leave half of its cores idle.
-func (n *Node) finish(ran []offload.Job) {
+func (d *Driver) finish(ran []offload.Job) {
 	const inOneStep = 64 // more than a keeper takes on in one step, so that it ends what it has begun
-	j := &n.jobs
+	j := &d.jobs
 	j.mu.Lock()
 	for _, job := range ran {
 		j.ran = append(j.ran, waitingJob{job, time.Now()})
@@ -130,7 +130,7 @@ func (n *Node) finish(ran []offload.Job) {
 	for first := len(j.ran) == len(ran); first && len(j.ran) > 0; {
 		some := j.ran[:min(len(j.ran), inOneStep)]
 		j.mu.Unlock()
-		n.step(func(e *engine.Node, now mono.Time) {
+		d.Step(func(e *engine.Node, now mono.Time) {
 			for _, job := range some {
 				e.FinishJob(now, job.Job)
 			}

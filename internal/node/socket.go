@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"cmp"
@@ -7,14 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/base/each"
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/format/hosts"
-	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/consent"
 	"kestrel.example/skein/internal/net/fallback"
@@ -39,8 +37,7 @@ const (
 	portFile = "port"
 )
 
-// Conn is a packet socket, such as a [net.UDPConn]. A write must not block or keep its slice. One
-// goroutine reads, and Close must end a read in progress.
+// Conn is a packet socket. skein.Conn says what it must do.
 type Conn interface {
 	ReadFromUDPAddrPort([]byte) (int, netip.AddrPort, error)
 	WriteToUDPAddrPort([]byte, netip.AddrPort) (int, error)
@@ -48,12 +45,11 @@ type Conn interface {
 	Close() error
 }
 
-// Traffic counts packets and their bytes, without the headers of IP, UDP or a tunnel.
+// Traffic counts packets and their bytes. skein.Traffic describes the fields.
 type Traffic struct {
 	PacketsIn, PacketsOut uint64
 	BytesIn, BytesOut     uint64
-	// WriteErrors counts packets that the operating system refused, as it does with no network, or that found a tunnel full.
-	WriteErrors uint64
+	WriteErrors           uint64
 }
 
 func (t *Traffic) received(data []byte) {
@@ -141,7 +137,7 @@ func (s *socket) dialAddrs() (likely, unlikely []netip.AddrPort) {
 	at := func(ip netip.Addr) netip.AddrPort { return netip.AddrPortFrom(ip, local.Port()) }
 	own := udp.OwnAddrs()
 	first := min(len(own), maxOwnAddrs)
-	return append(convert(own[:first], at), at(netip.AddrFrom4([4]byte{127, 0, 0, 1}))), convert(own[first:], at)
+	return append(each.Map(own[:first], at), at(netip.AddrFrom4([4]byte{127, 0, 0, 1}))), each.Map(own[first:], at)
 }
 
 // listen binds address. Where that leaves the port open, it prefers the one stored in fsys.
@@ -207,13 +203,17 @@ func readPackets(conn Conn, done <-chan struct{}, log *slog.Logger, receive func
 	}
 }
 
-// mergeAddrs returns as many distinct addresses as an invite holds, in the order given.
-func mergeAddrs(lists ...[]netip.AddrPort) []netip.AddrPort {
-	var merged []netip.AddrPort
-	for _, addr := range slices.Concat(lists...) {
-		if addr = wire.Unmap(addr); hosts.Dialable(addr) && len(merged) < invite.MaxAddrs && !slices.Contains(merged, addr) {
-			merged = append(merged, addr)
-		}
+// LocalAddr returns the address of the socket.
+func (d *Driver) LocalAddr() netip.AddrPort { return d.socket.localAddr() }
+
+// DialAddrs returns the socket's addresses for an invite.
+func (d *Driver) DialAddrs() (likely, unlikely []netip.AddrPort) { return d.socket.dialAddrs() }
+
+// Traffic returns what the node has sent and received, with a keeper's fronts. A node that is stalled repeats what it last said.
+func (d *Driver) Traffic() Traffic {
+	d.StepUnlessStalled(func(mono.Time) { d.traffic.Set(d.socket.traffic) })
+	if d.Fronts != nil {
+		return withFronts(d.traffic.Get(), d.Fronts.Counts())
 	}
-	return merged
+	return d.traffic.Get()
 }

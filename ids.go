@@ -123,14 +123,6 @@ func unmarshal[T any](into *T, parse func(string) (T, error), text []byte) error
 	return err
 }
 
-// convert returns each of from as another type, and nil for none.
-func convert[From, To any](from []From, one func(From) To) (to []To) {
-	for _, value := range from {
-		to = append(to, one(value))
-	}
-	return to
-}
-
 func publicID(id wire.ID) ID { return ID(id) }
 
 func wireID(id ID) wire.ID { return wire.ID(id) }

@@ -1,4 +1,4 @@
-package skein
+package node
 
 import (
 	"errors"
@@ -41,11 +41,11 @@ func (f *finder) advertised(address string, firstStart bool) (netip.AddrPort, er
 		if len(addrs) == 0 {
 			return errNotDialable(address)
 		}
-		f.node.step(func(e *engine.Node, now mono.Time) {
+		f.driver.Step(func(e *engine.Node, now mono.Time) {
 			if !slices.Contains(addrs, current) {
 				current = addrs[0]
-				f.node.log.Info("the advertised name has a new address", "name", address, "address", current)
-				prefer(f.node.socket.conn, current)
+				f.driver.Log.Info("the advertised name has a new address", "name", address, "address", current)
+				prefer(f.driver.socket.conn, current)
 				e.Advertise(now, current)
 			}
 		})
