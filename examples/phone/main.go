@@ -23,13 +23,21 @@ func main() {
 	if len(os.Args) > 2 {
 		log.Fatal("usage: phone [FILE_WITH_A_PASS]")
 	}
+	var pass []byte
+	if len(os.Args) == 2 {
+		var err error
+		pass, err = os.ReadFile(os.Args[1])
+		if err != nil {
+			log.Fatalf(`%v. Has "skein fleet local" started?`, err)
+		}
+	}
 	dir := must(os.MkdirTemp("", "skein-tutorial"))
 	defer os.RemoveAll(dir)
 	s := newStory(os.Stdout, dir)
 	defer s.close()
 	s.withoutServers()
-	if len(os.Args) == 2 {
-		s.withKeepers(string(must(os.ReadFile(os.Args[1]))), "http://"+gatewayAddress, startGateway())
+	if pass != nil {
+		s.withKeepers(string(pass), "http://"+gatewayAddress, startGateway())
 	}
 }
 
