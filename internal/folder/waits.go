@@ -27,8 +27,7 @@ type GapWait struct {
 	ID wire.ID `json:"id"`
 	// Unheld is how long the search has stood with no word of a holder.
 	Unheld time.Duration `json:"unheld,omitempty"`
-	// Swept is true if a sweep has crossed the channel in that time, and Repeated if a neighbour has given the ID up after a search of its own.
-	Swept    bool `json:"swept,omitempty"`
+	// Repeated is true if a neighbour has given the ID up after a search of its own.
 	Repeated bool `json:"repeated,omitempty"`
 	// Hindered is how long it has not reached a holder that it knows of, or members that it must ask.
 	Hindered time.Duration `json:"hindered,omitempty"`

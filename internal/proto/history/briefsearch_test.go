@@ -55,17 +55,23 @@ func TestTheLastStayOfASearchNeedsLittleLuck(t *testing.T) {
 	}
 }
 
-// The searcher's neighbour has a neighbour that answers only in the first twelve stays. So no later sweep ends.
-func TestASweepCountsInLaterStays(t *testing.T) {
-	p, a := newPlay(t, at(5), frame.NeverHad)
-	far := p.add(a.far[0], frame.NeverHad)
-	a.Seek(p.now, at(5))
-	for range 12 {
-		p.run(1400*time.Millisecond, nil)
-		p.sleepAll(20 * time.Second)
-	}
-	far.deaf = true
-	if stays := 12 + p.staysUntilDecided(a, 1400*time.Millisecond, 20*time.Second); stays < 18 || stays > 22 {
-		t.Errorf("the report takes %d stays", stays)
+// The searcher's neighbour has a neighbour that is silent in some stays, and no sweep ends in those. The wait alone takes 18 stays or more.
+func TestASearchEndsInTheFirstStayAfterItsWaitThatASweepCrosses(t *testing.T) {
+	for name, c := range map[string]struct{ silentFrom, silentUntil, least, most int }{
+		"silent early in the wait":  {0, 12, 18, 22},
+		"silent until long past it": {12, 40, 41, 41},
+	} {
+		p, a := newPlay(t, at(5), frame.NeverHad)
+		far := p.add(a.far[0], frame.NeverHad)
+		a.Seek(p.now, at(5))
+		stays := 0
+		for ; len(a.Missing) == 0 && stays < 200; stays++ {
+			far.deaf = c.silentFrom <= stays && stays < c.silentUntil
+			p.run(1400*time.Millisecond, nil)
+			p.sleepAll(20 * time.Second)
+		}
+		if stays < c.least || stays > c.most {
+			t.Errorf("%s: the report takes %d stays", name, stays)
+		}
 	}
 }

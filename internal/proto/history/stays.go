@@ -177,12 +177,11 @@ func (h *History) relinked(now mono.Time) bool {
 	return h.stay.since != 0 && now.Sub(h.stay.since) >= relinking
 }
 
-// unswept returns the IDs to sweep for. Most sweeps fail, since some member leaves meanwhile. So a member that is known to
-// wake briefly tries in every stay after the first third of its wait, and the first success is stored.
+// unswept returns the IDs to sweep for. Only a search that has served its wait is swept, since a holder may come at any time in the wait.
+// For the same reason a sweep counts only in its own stay.
 func (h *History) unswept(ending []*gap) (ids []wire.ID) {
-	for _, g := range h.list {
-		early := h.stay.owed[g.id] > 0 && g.wait.Unheld >= MissingAfter/3
-		if g.finding.Running && !g.wait.Swept && (early || h.cutOff > 0 && slices.Contains(ending, g)) {
+	for _, g := range ending {
+		if g.finding.Running && !g.swept && h.cutOff > 0 {
 			ids = append(ids, g.id)
 		}
 	}
@@ -195,7 +194,7 @@ func (h *History) swept(now mono.Time, id wire.ID, held bool) {
 	if h.reviewAt = now; held {
 		h.heardOfHolder(now, id)
 	} else if open && h.list[at].wait.Unheld > 0 {
-		h.list[at].wait.Swept, h.storedAt = true, mono.LongAgo
+		h.list[at].swept = true
 	}
 }
 
@@ -203,7 +202,7 @@ func (h *History) swept(now mono.Time, id wire.ID, held bool) {
 // The decision needs the stance of at least one neighbour.
 func (h *History) endsBySweep(now mono.Time, g *gap, peers []*mesh.Peer) bool {
 	q := h.searcher.byID[g.id]
-	if !g.wait.Swept || !g.finding.Running || !h.relinked(now) || q.served < MissingAfter || q.held || q.lead != nil || q.refused() {
+	if !g.swept || !g.finding.Running || !h.relinked(now) || q.served < MissingAfter || q.held || q.lead != nil || q.refused() {
 		return false
 	}
 	return !h.searcher.Overloaded(now) && slices.ContainsFunc(peers, func(p *mesh.Peer) bool { return q.reports.At(p).heardAt != 0 })

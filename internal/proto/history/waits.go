@@ -99,7 +99,7 @@ func (h *History) waitOf(id wire.ID) folder.GapWait {
 // heardOfHolder begins a gap's wait anew. A review may never see the claim: after a break, the next round renews the search, which voids it.
 func (h *History) heardOfHolder(now mono.Time, id wire.ID) {
 	if at, open := h.find(id); open && h.list[at].wait.Unheld > 0 {
-		h.list[at].wait.Unheld, h.list[at].wait.Swept, h.storedAt = 0, false, mono.LongAgo
+		h.list[at].wait.Unheld, h.list[at].swept, h.storedAt = 0, false, mono.LongAgo
 		h.searcher.Restart(now, id)
 	}
 }
@@ -119,7 +119,7 @@ func (h *History) countWaits(now mono.Time, jammed bool) {
 	for _, g := range h.list {
 		f, w := &g.finding, &g.wait
 		if f.Claimed || f.Refused {
-			w.Unheld, w.Swept, g.unheld = 0, false, g.unheld && !f.Claimed
+			w.Unheld, g.swept, g.unheld = 0, false, g.unheld && !f.Claimed
 		} else if (f.Remote || f.Spread && contains(h.denied, g.id)) && w.Unheld < MissingAfter { // a gap counts once, however often it is searched for
 			w.Unheld = min(w.Unheld+h.credit(g, step), MissingAfter)
 			if g.id.Height < h.trimmedUnder && wasTrimmed(*f, h.member.Stance(g.id)) {

@@ -31,7 +31,7 @@ func (h *History) Withheld(now mono.Time, ids []wire.ID) {
 	for _, id := range ids {
 		if at, open := h.find(id); open {
 			g := h.list[at]
-			g.withheldUntil, g.wait.Unheld, g.wait.Swept, g.unheld = now.Add(MissingAfter), 0, false, false
+			g.withheldUntil, g.wait.Unheld, g.swept, g.unheld = now.Add(MissingAfter), 0, false, false
 		}
 	}
 }
