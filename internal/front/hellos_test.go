@@ -1,9 +1,12 @@
 package front
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
+
+const resumingHello = byte(0x28)
 
 func (b *bench) setWait(wait time.Duration) {
 	b.mu.Lock()
@@ -24,6 +27,16 @@ func (b *bench) fallBehind() {
 func (b *bench) useUpBurst() {
 	for range 10 {
 		b.bring(phoneAddr, sessionHello)
+	}
+}
+
+// offer brings a hello of each kind, and counts those that are not turned away.
+func (b *bench) offer(taken map[byte]int, kinds ...byte) {
+	for _, kind := range kinds {
+		before := b.Counts().TurnedAway
+		if b.bring(phoneAddr, kind); b.Counts().TurnedAway == before {
+			taken[kind]++
+		}
 	}
 }
 
@@ -63,17 +76,35 @@ func TestAFrontThatStaysBehindLetsAPhoneIn(t *testing.T) {
 }
 
 func TestAFrontThatIsBehindTakesABoundedShareOfEachKindOfHello(t *testing.T) {
-	const resumingHello, flood = byte(0x28), 640
+	const flood = 640
 	for name, kinds := range map[string][]byte{"full": {sessionHello}, "resuming": {resumingHello}, "both": {sessionHello, resumingHello}} {
 		run(t, func(t *testing.T, b *bench) {
 			b.fallBehind()
+			taken := map[byte]int{}
 			for range flood / len(kinds) {
 				time.Sleep(time.Millisecond)
-				b.bring(phoneAddr, kinds...)
+				b.offer(taken, kinds...)
 			}
-			if taken := flood - int(b.Counts().TurnedAway); taken < 2 || taken > 10 {
-				t.Errorf("%s: it took %d of %d hellos", name, taken, flood)
+			if all := taken[sessionHello] + taken[resumingHello]; all < 2 || all > 10 || len(taken) < len(kinds) {
+				t.Errorf("%s: of %d hellos it took %v, by kind", name, flood, taken)
 			}
 		})
 	}
+}
+
+// The two kinds come in equal numbers, and in random order.
+func TestAFrontThatStaysBehindShutsOutNeitherKindOfHello(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		b.fallBehind()
+		b.useUpBurst()
+		taken, chance := map[byte]int{}, rand.New(rand.NewPCG(1, 1))
+		for range 2000 {
+			time.Sleep(10 * time.Millisecond)
+			b.offer(taken, [...]byte{sessionHello, resumingHello}[chance.IntN(2)])
+		}
+		// In 20 s the least rate admits 100.
+		if full, resuming := taken[sessionHello], taken[resumingHello]; min(full, resuming) < 33 || full+resuming > 110 {
+			t.Errorf("it took %d full hellos and %d resuming ones", full, resuming)
+		}
+	})
 }

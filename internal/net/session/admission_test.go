@@ -126,7 +126,7 @@ func TestACallerReachesAServerThatDropsKnocks(t *testing.T) {
 		l.ends[phone].Call(l.now, &Call{To: to, Early: 1, Urgent: true, Done: func(mono.Time, []byte) { answered = true }})
 		if queued {
 			l.run(time.Second, nil)
-			limit = firstPause + 2*longestPause
+			limit = longestPause
 		}
 		l.start(server)
 		send := l.ends[phone].config.Send

@@ -33,6 +33,8 @@ const (
 	busyMemory = 10 * time.Second
 	// A session then ends only after busySlack times the usual silence, since the next one would have to wait in line.
 	busySlack = 4
+	// A server that has answered knocks may be replaced by an older one, which drops them. So a plain hello goes along with this try after a pause.
+	plainTry = 3
 	// A caller that has waited for longestWait no longer trusts that its turn will come.
 	longestWait = 3 * time.Minute
 )
@@ -116,6 +118,9 @@ func (c *caller) knockPatiently(now mono.Time) {
 	d.silences++
 	wait := min((timeoutFor(c.endpoint.trip)+2*c.endpoint.stall)<<min(d.silences+1, 10), longestPause)
 	c.sendHello(now, d.understood && d.silences <= eagerHellos || d.silences%2 == 1)
+	if d.understood && d.silences == plainTry {
+		c.sendHello(now, false)
+	}
 	d.sentAt, d.againAt = now, now.Add(c.jittered(wait, d.silences))
 }
 

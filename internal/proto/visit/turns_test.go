@@ -49,6 +49,19 @@ func (w *world) crowd(readers int) (leave func()) {
 
 func TestABusyKeeperServesFirstThoseThatWaitInSync(t *testing.T) {
 	w := newWorld(t, 1)
+	w.rush(0, 4*trip)
+	waits, idles := w.phone(), w.phone()
+	idles.visitor.LostTouch(w.now)
+	w.within(15, "the look", waits.look())
+	if idles.logged > 0 || idles.visitor.Stuck() {
+		t.Errorf("the other has got %d bytes, and is stuck: %v", idles.logged, idles.visitor.Stuck())
+	}
+	w.within(40, "the other's look", idles.visitor.Current)
+}
+
+// Once admitted, it shares the keepers' budget equally with the other readers.
+func TestAKeeperWhoseBudgetIsTakenAdmitsFirstThoseThatWaitInSync(t *testing.T) {
+	w := newWorld(t, 1)
 	give(w.keepers[0].chain(150, 1860), w.keepers...)
 	leave := w.crowd(22)
 	waits, idles := w.phone(), w.phone()
