@@ -78,20 +78,31 @@ func (o *Outbox) countAsking(now mono.Time, peers []*mesh.Peer) {
 	}
 }
 
-// EndStay precedes the sleep of such a member. Amend stores the wait of the oldest message that can be confirmed, since the
-// neighbours may refuse earlier ones for good.
-func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, amend func(change func(*folder.Settings))) {
-	if o.countAsking(now, peers); len(peers) == 0 || o.logged == 0 {
+// waited returns how much of patience e has served.
+func (e *entry) waited(now mono.Time) time.Duration {
+	if e.heldSince == 0 {
+		return min(e.heldFor, patience)
+	}
+	return min(now.Sub(e.heldSince), patience)
+}
+
+// EndStay precedes a sleep, in which the process may be ended. A stay may have added less than heldStep to the wait, so amend stores it now.
+// It takes the wait of the oldest message that can be confirmed, since the neighbours may refuse earlier ones for good.
+func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, keepersRefuse bool, amend func(change func(*folder.Settings))) {
+	if keepersRefuse {
+		o.countAsking(now, peers)
+	}
+	if o.logged == 0 {
 		return
 	}
 	oldest := o.chain[max(0, slices.IndexFunc(o.chain[:o.logged], func(e *entry) bool { return !e.refused() }))]
-	held := folder.Held{First: o.chain[0].id, For: oldest.heldFor}
+	held := folder.Held{First: o.chain[0].id, For: oldest.waited(now)}
 	for _, e := range o.chain[:o.logged] {
-		if e.heldFor >= held.For {
+		if e.waited(now) >= held.For {
 			held.Last = e.id
 		}
 	}
-	if held != o.held {
+	if held.For > 0 && held != o.held {
 		o.held = held
 		amend(func(s *folder.Settings) { s.Held = held })
 	}

@@ -33,6 +33,27 @@ func (s *script) restarted(t *testing.T) *script {
 	return next
 }
 
+func (s *script) sleep(keepersRefuse bool) {
+	s.EndStay(s.now, s.peers, keepersRefuse, func(change func(*folder.Settings)) {
+		var settings folder.Settings
+		change(&settings)
+		s.stored = append(s.stored, settings.Held)
+	})
+}
+
+func TestWaitForReceiptsAddsUpOverStaysOfHalfASecond(t *testing.T) {
+	s := newScript(t, 1, 3)
+	for range 19 {
+		s = s.restarted(t)
+		s.heldBy(500 * time.Millisecond)
+		s.expect("they have waited for under ten seconds")
+		s.sleep(false)
+	}
+	s = s.restarted(t)
+	s.heldBy(500 * time.Millisecond)
+	s.expect("they have waited long enough", s.sent...)
+}
+
 func TestWaitForReceiptsAddsUpOverRuns(t *testing.T) {
 	s := newScript(t, 1, 100)
 	for range 3 {
@@ -68,11 +89,7 @@ func TestWaitBehindARefusedMessageAddsUpOverRuns(t *testing.T) {
 			s.receipt(0, frame.Receipt{ID: s.sent[1], From: 2})
 			s.wait(500 * time.Millisecond)
 		}
-		s.EndStay(s.now, s.peers, func(change func(*folder.Settings)) {
-			var settings folder.Settings
-			change(&settings)
-			s.stored = append(s.stored, settings.Held)
-		})
+		s.sleep(true)
 	}
 	s.expect("the second has waited for twelve seconds", s.sent[1])
 }
