@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/past"
@@ -163,4 +164,49 @@ func TestARestartDoesNotReviveAWaiverWhoseCommitFailed(t *testing.T) {
 	if gaps := open(t, d, 2).Gaps(); len(gaps) > 0 {
 		t.Errorf("it reports the gaps %v, and has logged that message with no mark", gaps)
 	}
+}
+
+func TestAStartRetractsTheGapsOfAFailedCommitThatWasNotUndone(t *testing.T) {
+	solo := written(2, 0, 1)
+	for name, c := range map[string]struct {
+		failure error
+		arrived *wire.Bundle
+		commits bool
+	}{
+		"the disk was full":                     {disk.ErrFull, solo, true},
+		"the disk was full, and a bundle comes": {disk.ErrFull, pack(nil, solo), true},
+		"the process dies in the next commit":   {errors.New("the second copy cannot be written"), solo, false},
+	} {
+		d, absent := memdisk.New(), written(3, 0, 1).ID
+		s := open(t, d, 1)
+		s.Waive(Waiver{Gaps: []wire.ID{c.arrived.ID, absent}})
+		d.SetHook(func(_ memdisk.Op, file string) error {
+			if strings.Contains(file, past.WaivedName+smallfile.TwinSuffix) {
+				return c.failure
+			}
+			return nil
+		})
+		if s.Flush() == nil {
+			t.Fatalf("%s: the commit has not failed", name)
+		}
+		d.SetHook(nil)
+		must(t, s.Append(c.arrived))
+		if c.commits {
+			must(t, s.Flush())
+		} else {
+			s.Begin()
+		}
+		s = open(t, d.Clone(), 2)
+		same(t, name+": marks", marks(t, s), []bool{false})
+		if gaps := s.Gaps(); !slices.Equal(gaps, []wire.ID{absent}) || s.Skipped() != 1 || s.GivenUp(c.arrived.ID) {
+			t.Errorf("%s: it reports the gaps %v, and counts %d", name, gaps, s.Skipped())
+		}
+	}
+}
+
+func TestAStartKeepsAGapThatWasFilledLate(t *testing.T) {
+	d, arrived := memdisk.New(), written(2, 0, 1)
+	s := open(t, d, 1)
+	must(t, errors.Join(waive(s, Waiver{Gaps: []wire.ID{arrived.ID}}), s.Append(arrived), s.Flush()))
+	same(t, "gaps", open(t, d, 2).Gaps(), []wire.ID{arrived.ID})
 }

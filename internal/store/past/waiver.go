@@ -384,6 +384,21 @@ func (v *Waivers) Finish(j *WaiverJob, err error) {
 	v.Queued = slices.Delete(v.Queued, 0, j.count)
 }
 
+// Retract forgets those of the listed gaps that isFalse picks, and reports whether there were any. A gap that has a mark of
+// being cited was in effect, so it is true. So are those that a start has yet to store in the present format.
+func (v *Waivers) Retract(isFalse func(wire.ID) bool) (retracted bool) {
+	v.Gaps = slices.DeleteFunc(v.Gaps, func(id wire.ID) bool {
+		if v.Rewrite || v.IDs[id] != givenUp || !isFalse(id) {
+			return false
+		}
+		delete(v.IDs, id)
+		delete(v.reasons, id)
+		v.Skipped, v.Listed, retracted = v.Skipped-1, true, true
+		return true
+	})
+	return retracted
+}
+
 // DropSkips forgets the skips that wait for a commit. Their gaps leave out what the log had, so they are void once it loses any of that.
 func (v *Waivers) DropSkips() {
 	v.Queued = slices.DeleteFunc(v.Queued, func(w Waiver) bool { return w.Reason.OfSkip() })
