@@ -2,12 +2,14 @@ package nodetest
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/seal"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -69,4 +71,20 @@ func withPayloads(t testing.TB, inv skein.Invite, count, perBundle int, draft fu
 	m.Node = Open(t, m.Dir, skein.Options{})
 	m.Channel = Must(m.Node.Join(inv))
 	return m
+}
+
+// StopAndFindBundles stops the member, and returns a function that says which record of its log holds a message.
+func (m *Member) StopAndFindBundles() func(skein.ID) store.Cursor {
+	channel := wire.ChannelID(m.ID())
+	m.Stop()
+	locked := Must(disk.OS(m.Dir))
+	log := Must(folder.OnDisk(locked, wire.Direct{}, channel))
+	m.t.Cleanup(func() { Check(errors.Join(log.Close(), locked.Close())) })
+	return func(id skein.ID) store.Cursor {
+		at, found := log.Locate(wire.ID(id))
+		if !found {
+			m.t.Fatalf("the log lacks %v", id)
+		}
+		return at
+	}
 }

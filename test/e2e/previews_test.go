@@ -184,7 +184,14 @@ func TestAnAnswerToAPreviewFollowsItAlsoAfterARestart(t *testing.T) {
 	}
 }
 
+// A skip keeps a bundle whole. If m11 to m200 are sent at once, any of them may share a bundle with the first that is previewed.
 func TestSkippingKeepsTheLogTheOutboxAndWhatWasPreviewed(t *testing.T) {
+	t.Parallel()
+	t.Run("sent at once", func(t *testing.T) { checkSkip(t, false) })
+	t.Run("packed apart", func(t *testing.T) { checkSkip(t, true) })
+}
+
+func checkSkip(t *testing.T, apart bool) {
 	t.Parallel()
 	p, ctx := NewBacklog(t, 3), Context(t)
 	syncByKeepers(t, p.Bob)
@@ -193,9 +200,14 @@ func TestSkippingKeepsTheLogTheOutboxAndWhatWasPreviewed(t *testing.T) {
 	p.Bob.Say("unsent")
 	// The long messages put the early ones beyond the part that a skip reaches back over.
 	long := strings.Repeat("x", skein.MaxPayload)
-	p.Ann.Keep(slices.Concat(Numbered(4, 10), slices.Repeat([]string{long}, 10), Numbered(11, 100))...)
-	// A skip keeps a bundle whole. On a slow machine one bundle could hold m11 to m200, so the later ones wait until those are packed.
-	p.Ann.Keep(Numbered(101, 200)...)
+	skipped := slices.Repeat([]string{long}, 10)
+	if apart {
+		skipped = append(skipped, Numbered(11, 100)...)
+		p.Ann.Keep(slices.Concat(Numbered(4, 10), skipped)...)
+		p.Ann.Keep(Numbered(101, 200)...)
+	} else {
+		p.Ann.Keep(slices.Concat(Numbered(4, 10), skipped, Numbered(11, 200))...)
+	}
 	old := Must(p.Bob.Preview().After(ctx, skein.Position{}, 6))[5]
 	wantPage(t, "the newest", Must(p.Bob.Preview().Latest(ctx, 80)), Numbered(121, 200)...)
 	Check(p.Bob.SkipToNow(ctx))
@@ -211,7 +223,6 @@ func TestSkippingKeepsTheLogTheOutboxAndWhatWasPreviewed(t *testing.T) {
 			t.Fatalf("%s is at %d of %.9q, or has the wrong mark", text, at, texts)
 		}
 	}
-	skipped := append(Numbered(11, 100), long)
 	if s := p.Bob.Status(); slices.ContainsFunc(texts, func(text string) bool { return slices.Contains(skipped, text) }) || len(s.Gaps) == 0 || len(s.Missing) > 0 {
 		t.Errorf("the log has %.9q, and the status is %+v", texts, s)
 	}
@@ -221,6 +232,13 @@ func TestSkippingKeepsTheLogTheOutboxAndWhatWasPreviewed(t *testing.T) {
 		t.Errorf("the log ends with %+v", last)
 	}
 	Eventually(t, "Bob's message at Ann", func() bool { return slices.Contains(Texts(wholeLog(p.Ann)), "unsent") })
+
+	bundleOf, first := p.Bob.StopAndFindBundles(), log[slices.Index(texts, "m121")].ID
+	for _, m := range log {
+		if slices.Contains(Numbered(11, 120), string(m.Payload)) && bundleOf(m.ID) != bundleOf(first) {
+			t.Errorf("%s is in the log, and has not come in the bundle of m121", m.Payload)
+		}
+	}
 }
 
 func TestSkippingAShortBacklogMakesNoGap(t *testing.T) {
