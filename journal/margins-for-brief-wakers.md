@@ -47,7 +47,7 @@ The last row mattered because a sweep finished in only 60 of 339 stays: members 
 A wake also counts 6 s beside a keeper, which stays in the search for at least 20 s after it. Seeds 72000177 and 72000228 have passed since that and the quicker cut, which we did not try apart.
 On about 160 fresh seeds it changed nothing that shows: the median was 120 s with it and 119 s without, and neither had a failure. Apps got 122 messages marked `Late` with it, and 167 without.
 **It has a cost.** A sleeping holder gets about 5 of the searcher's wakes to turn up, where it had 18. No search is shorter than 27 s, which is all that a searcher who stays awake allows.
-A stored sweep has a cost too: it covers the members that were connected in its own stay, which need not be the last.
+A stored sweep has a cost too: it covers the members that were connected in its own stay, which need not be the last. That [gave held messages up](bugs/early-sweep-misses-a-late-holder.md), so sweeps are no longer stored.
 
 ## Tried, and not kept
 

@@ -32,7 +32,7 @@ A freeze now ends a stay, unless a keeper is a neighbour. A claim resets the wai
 | The same, without the fix for cause 3 | 2 of 12. So that fix costs nothing that shows, and these counts are noisy. |
 | The same, and a finished sweep ends the search at once | 0 of 12. Rejected: a sweep at the start of a stay reaches only the first links, and the shrinking wait lets the others come up. Together with a credit of 6 s for each stay, it gave the ID up in 99 of 100 runs in which links come back one by one. |
 
-Sweeps were [changed again afterwards](../margins-for-brief-wakers.md): they begin later in a stay, and a success counts in later stays.
+Sweeps were [changed again afterwards](../margins-for-brief-wakers.md): they begin later in a stay. For a time a success counted in later stays too, which [was wrong](early-sweep-misses-a-late-holder.md).
 
 ## What is left
 

@@ -1,17 +1,23 @@
-# An early sweep misses a holder that comes later
+# An early sweep missed a holder that came later
 
-**This bug is open.** `TestAFarHolderThatComesDuringTheWaitIsFound` shows it, as an expected failure. All figures are simulated.
+All figures are simulated.
 
-**Cause.** A brief waker sweeps from the second third of its wait, stores the first success, and sweeps no more. A holder that joins afterwards must be found by the ordinary search, which does not cross seven links in a stay of 0.9 s.
-The stored sweep then ends the search. In one run the holder had been connected for 11 stays.
+**Cause.** A brief waker swept from the second third of its wait, stored the first success, and swept no more. A holder that joined afterwards had to be found by the ordinary search, which does not cross seven links in a stay of 0.9 s.
+The stored sweep then ended the search. In one run the holder had been connected for 11 stays.
 
-**A fix that is not applied yet.** [The patch](../patches/sweep-after-the-wait.patch) sweeps only once the wait is served.
+**Fix.** A member sweeps only once its wait is served, and a sweep counts only in its own stay. So a report covers everybody who was connected half a second into the stay that made it.
 
-| Stays of 0.9 s at 20% loss, 20 runs each | Wrong now | With the patch |
-| --- | --- | --- |
-| A neighbour has given the ID up, and the holder comes in stay 4 or 5 | 6 and 12 | 0 and 0 |
-| A neighbour has trimmed the ID, and the holder comes in stay 10, 13 or 16 | 1, 6 and 7 | 0, 0 and 0 |
+| Stays of 0.9 s at 20% loss | Early and stored | After the wait, and [stored](../patches/sweep-after-the-wait.patch) | **After the wait, for one stay** |
+| --- | --- | --- | --- |
+| Wrong runs of 20, if a neighbour has given the ID up and the holder comes in stay 4 | 6 | 0 | 0 |
+| Wrong runs of 180, if the holder comes in the stay that would have ended the search | Not run in this form | 21 | 0 |
+| Mean stays of a search with no holder, in six settings | Not run | 8 to 22 | 8 to 22 |
+| Last delivery of seed 50084 at 12 timings, s | 513 to 1,486 | 584 to 1,423 | 584 to 1,474 |
 
-With the patch, one run of four missed a holder that came only for the search's last stay. With stays of 1.4 s, no run was wrong either way.
+We had feared for [that seed's margin](../margins-for-brief-wakers.md), since the stored sweep was part of the change that gave it one. It makes no difference that shows.
+Three of those 36 runs failed on [another bug](short-waits-for-receipts-are-lost.md).
 
-Two things stand in its way. `TestASweepCountsInLaterStays` demands the early sweep, and must be replaced. And the early sweep was part of the change that gave [seed 50084 its margin](../margins-for-brief-wakers.md), so that seed needs measuring at many timings.
+**Cost.** Each stay at the end of a search needs a whole sweep. While some connected member answers none, only a stay of about 4 s ends the search.
+
+**Tests.** `TestAFarHolderThatComesDuringTheWaitIsFound` failed in 56 of 80 runs without the fix. `TestASweepCountsInLaterStays` demanded the old rule.
+`TestASearchEndsInTheFirstStayAfterItsWaitThatASweepCrosses` replaces it, with the same bounds of 18 to 22 stays.
