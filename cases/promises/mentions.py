@@ -80,15 +80,24 @@ class Mentions(Record):
         self.sent.setdefault(author, [])
         self.threads.append(self.net.spawn(send))
 
+    def check_summary(self, phone: Node) -> None:
+        """A summary must list the newest 32 mentions. A keeper's first since its start may list only the newest few, if it says so."""
+        owed = self.owed[phone]
+        for _ in range(4):  # each of the three keepers may be asked for the first time
+            summary = phone.ok("GET", "/v1/summaries")["summaries"][0]
+            listed, more = summary.get("mentions", []), summary.get("more_mentions")
+            if listed == owed[-32:] or not more or listed != owed[len(owed) - len(listed):]:
+                break
+            print(f"phone {phone.n} is told of the newest {len(listed)} mentions, and that there are more", file=sys.stderr)
+        ages = [owed[::-1].index(id) if id in owed else id for id in listed]
+        self.expect(listed == owed[-32:], f"the summary of phone {phone.n} has the wrong mentions: counted from the newest {ages}, with more: {more}")
+
     def check_pushes(self, only_mentions: bool) -> str:
         """Each mention must wait at the service. Call it while the subscribers still sleep."""
         self.stop()
         until(lambda: all(len(self.service.waiting[d.path]) >= len(self.owed[p]) + (not only_mentions) for p, d in self.devices.items()), 40, 0.5)
         for phone, device in self.devices.items():
-            summary = phone.ok("GET", "/v1/summaries")["summaries"][0]
-            ages = [self.owed[phone][::-1].index(id) if id in self.owed[phone] else id for id in summary.get("mentions", [])]
-            self.expect(summary.get("mentions") == self.owed[phone][-32:],
-                        f"the summary of phone {phone.n} has the wrong mentions: counted from the newest {ages}, with more: {summary.get('more_mentions')}")
+            self.check_summary(phone)
             pushed = {phone.ok("POST", "/v1/push", device.decrypt(body))["id"] for body in list(self.service.waiting[device.path].values())}
             self.expect(pushed >= set(self.owed[phone]), f"phone {phone.n} lacks the pushes of {len(set(self.owed[phone]) - pushed)} mentions")
             self.expect(not only_mentions or pushed <= set(self.owed[phone]), f"phone {phone.n} was pushed other messages")
