@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
@@ -24,7 +25,7 @@ func (d *Driver) StillShut() []engine.Aside {
 
 // reopenChannels tries them until none is left.
 func (d *Driver) reopenChannels() {
-	for wait := firstReopen; ; wait = min(2*wait, rarestReopen) {
+	for wait := firstReopen; ; wait = backoff.Next(wait, rarestReopen) {
 		var shut []engine.Aside
 		d.Step(func(*engine.Node, mono.Time) {
 			shut = d.StillShut()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
@@ -188,7 +189,7 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	if dialled := g.dialSome(now, v, seniors, count, anchor == nil); short > dialled || short > 0 && r.rosters > 0 {
 		g.dialSome(now, v, others, short, r.starved || g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
 	}
-	r.askAt = now.Add(g.node.about(backoff(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
+	r.askAt = now.Add(g.node.about(backoff.Doubled(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
 	r.rosters++
 	if r.asks--; g.settled(now) && short <= 0 {
 		r.asks = 0 // another roster would offer no better anchor

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/link"
 )
@@ -178,5 +179,5 @@ func (g *Group) searchPause(rounds int) time.Duration {
 		// With this few links it is the walks that are being lost.
 		doublings /= 4
 	}
-	return backoff(g.node.atPace(searchRound), doublings, limit)
+	return backoff.Doubled(g.node.atPace(searchRound), doublings, limit)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/introducer"
 	"kestrel.example/skein/internal/net/link"
@@ -132,7 +133,7 @@ func (n *Node) mayAsk(now mono.Time, s *station, limit time.Duration) bool {
 		return open
 	}
 	s.silent, s.triedAt = s.silent+1, now
-	s.nextAt = n.withKeepAlive(now, n.about(backoff(n.atPace(registerEvery), (s.silent-failingAfter)/retriesPerDoubling, limit)))
+	s.nextAt = n.withKeepAlive(now, n.about(backoff.Doubled(n.atPace(registerEvery), (s.silent-failingAfter)/retriesPerDoubling, limit)))
 	if s.silent > failingAfter {
 		if s.state == Reachable {
 			s.lostAt = now

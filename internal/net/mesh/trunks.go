@@ -3,6 +3,7 @@ package mesh
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 )
 
@@ -45,7 +46,7 @@ func (g *Group) tickTrunks(now mono.Time) {
 	if s.rounds = min(s.rounds+1, 64); lacking != s.lacking || lacking == 0 {
 		s.rounds, s.lacking = 0, lacking
 	}
-	s.dueAt = now.Add(backoff(2*g.node.atPace(searchRound), int(s.rounds)/2, rarestTrunkSearch))
+	s.dueAt = now.Add(backoff.Doubled(2*g.node.atPace(searchRound), int(s.rounds)/2, rarestTrunkSearch))
 	g.wake(s.dueAt)
 }
 

@@ -3,6 +3,7 @@ package guest
 import (
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/net/session"
@@ -38,7 +39,7 @@ func (g *Guest) askingDeadline() mono.Time {
 }
 
 func (g *Guest) tickAsking() {
-	switch now, pause := g.member.Now(), min(2*g.asking.pause, rarestAsking); {
+	switch now, pause := g.member.Now(), backoff.Next(g.asking.pause, rarestAsking); {
 	case !g.findsNobody():
 		g.stopAsking()
 	case pause == 0:

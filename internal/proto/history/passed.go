@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -63,7 +64,7 @@ func (h *History) AskAgain(now mono.Time) { h.beginAsking(now) }
 func (h *History) beginAsking(now mono.Time) { h.askAt, h.askPause = now.Add(firstAsk), firstAsk }
 
 func (h *History) askAll(now mono.Time) {
-	h.askAt, h.askPause = mono.Never, min(2*h.askPause, rarestSearch)
+	h.askAt, h.askPause = mono.Never, backoff.Next(h.askPause, rarestSearch)
 	wanted := h.askForPassed(now, h.member.Peers()...)
 	if wanted && len(h.member.Peers()) > 0 {
 		h.askAt = now.Add(h.askPause)

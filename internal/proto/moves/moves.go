@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
@@ -106,7 +107,7 @@ func (t *Teller) Tick(now mono.Time) {
 			t.tellAt = now.Add(t.pause)
 		}
 	}
-	t.pause = min(2*t.pause, rarestMove)
+	t.pause = backoff.Next(t.pause, rarestMove)
 }
 
 // Receive handles a frame, and reports whether its kind is one of this package's.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/frame"
@@ -54,7 +55,7 @@ type link struct {
 }
 
 func retryPause(p *mesh.Peer, tries int) time.Duration {
-	return min(max(p.Timeout(), leastRetry)<<min(tries/2, 10), rarestRetry)
+	return backoff.Doubled(max(p.Timeout(), leastRetry), tries/2, rarestRetry)
 }
 
 // review opens or closes a link to the rest of the protocol.

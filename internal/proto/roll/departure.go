@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
@@ -246,7 +247,7 @@ func (k *Keeper) tickDeparture(now mono.Time) {
 		k.due = now.Add(mendingLook)
 	}
 	if k.seekAt <= now {
-		k.seekGap = min(2*k.seekGap, rarestSeek)
+		k.seekGap = backoff.Next(k.seekGap, rarestSeek)
 		k.seekAt = now.Add(k.seekGap)
 		k.recall()
 		if len(k.Staying()) == 0 { // the mesh stores them, and an introducer forgets them within the hour
