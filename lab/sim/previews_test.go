@@ -22,6 +22,10 @@ func TestWhatWasPreviewedBeforeASkipEntersTheLog(t *testing.T) {
 	trySeed(t, Drawing{Size: 1, Keepers: true, Previews: true, MockCiphers: true}, 95000122)
 }
 
+func TestABacklogThatTheKeepersBeginWithCanBePreviewedAtOnce(t *testing.T) {
+	trySeed(t, Drawing{Size: 1, Keepers: true, Previews: true, MockCiphers: true}, 104220066)
+}
+
 func TestASkippersOwnMessageEntersItsLogBeforeItsAnswers(t *testing.T) {
 	trySeed(t, Drawing{Size: 1, Brief: true, Previews: true, MockCiphers: true}, 3013)
 }
