@@ -193,3 +193,11 @@ The keepers' lines were full until then, and every seat was ready in each status
 
 **The stuck phone is an open bug, and is not traced.** It got the busy channel up to message 9,940, and never got 9,941 or most of what followed. A second phone got exactly 2,916 messages from 123 s after the load on, so it had probably waited at the same place.
 Message 9,941 was sent about 231 s into the load, which is just when the killed keeper came back. Look first at how a reader passes the hand-over between two packers. The keepers were idle for the last 100 s, so the phone was not just slow.
+
+## The question for run 6
+
+Run 5 had one mirror and 2,857 members in its busy channel, and the whole had 27 and 20,000. **Do the sleepers of a channel of 20,000 catch up from a whole fleet of mirrors, now that a mirror can hold the whole log? Do phones serve each other there?**
+That takes 17 Gbit/s of real packets, which one machine cannot pass. The smallest rehearsal keeps that channel at its full size with run 5's long messages, keeps the other 21 large channels, and has a quarter of the phones and of the small channels.
+
+It also tries another shape of fleet. In the whole, a keeper's machine sent about 67,000 packets a second whatever their size, which is probably all that its tunnel passes. So the scenario's 21 Gbit/s are now divided among 48 keepers, at 440 Mbit/s each.
+The phones get 80 machines of 6 cores, and the keepers 4 cores each. No machine is made to fail, but the scenario's own faults remain.
