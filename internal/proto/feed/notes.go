@@ -16,6 +16,10 @@ const (
 	noteDelay = 100 * time.Millisecond
 	// A server beats from when its log has grown briskGrowths times within about beatMemory, until it has not grown for that long.
 	beatEvery, briskGrowths, beatMemory = 150 * time.Millisecond, 8, 2 * time.Second
+	// In a quiet channel each new guide costs every follower about five packets, with parity and its report. While a crowd gathers
+	// or the fleet is overloaded, the guide changes several times a second. So the pause between two that are told begins at
+	// firstGuidePause, and doubles up to longestGuidePause. It begins anew once the guide has stayed the same for longestGuidePause.
+	firstGuidePause, longestGuidePause = 500 * time.Millisecond, 16 * time.Second
 	// maxNotes bounds those that wait for one stream. A reader that is behind misses further ephemeral messages.
 	maxNotes = 64
 )
@@ -24,7 +28,7 @@ const (
 type NoteKind byte
 
 const (
-	// NoteGuide holds the channel's guide, which is empty once there is none. It comes at the start of a stream, and after each change.
+	// NoteGuide holds the channel's guide, which is empty once there is none. It comes at the start of a stream, and after changes.
 	NoteGuide NoteKind = iota + 1
 	// NoteEphemeral holds an ephemeral message, as its frame.
 	NoteEphemeral
@@ -55,6 +59,11 @@ type Guide struct {
 // noting is a server's state of that.
 type noting struct {
 	guide Guide
+	// untold is true if the guide has changed since the open streams were last told. In a quiet channel they are not told
+	// again before guideAt, which is guidePause after the last time.
+	untold     bool
+	guideAt    mono.Time
+	guidePause time.Duration
 	// notesAt, unless 0, is when the notes that still wait leave by themselves.
 	notesAt mono.Time
 	// growths meters how often the log grows. It last did so at grownAt, and the last beat left at beatAt.
@@ -71,12 +80,37 @@ func (s *Server) Guide() Guide { return s.guide }
 // Busy reports whether the log of a channel with a guide grows several times a second.
 func (s *Server) Busy() bool { return s.beating || s.late }
 
-// SetGuide has the readers told of a guide, if it is new.
+// SetGuide has each new stream begin with a guide. The open streams are told of it too, though perhaps only after a pause.
+// They are told at once of the first guide, of the last one's end, and of a change in whether their readers are to link.
 func (s *Server) SetGuide(now mono.Time, guide Guide) {
-	changed := !bytes.Equal(guide.Bytes, s.guide.Bytes)
-	if s.guide = guide; changed {
-		s.Tell(now, Note{NoteGuide, guide.Bytes})
+	old := s.guide
+	s.guide = guide
+	if bytes.Equal(guide.Bytes, old.Bytes) {
+		return
 	}
+	if guide.Crowd != old.Crowd || len(guide.Bytes) == 0 || len(old.Bytes) == 0 {
+		s.guideAt, s.guidePause = now, 0
+	}
+	s.untold = true
+	s.tickGuide(now)
+	s.host.Touch()
+}
+
+// tickGuide tells the open streams of a new guide, if that is due. In a busy channel it always is, since it shares the packets of a bundle.
+func (s *Server) tickGuide(now mono.Time) {
+	if !s.untold {
+		return
+	}
+	if now < s.guideAt && !s.Busy() {
+		s.due = min(s.due, s.guideAt)
+		return
+	}
+	if now.Sub(s.guideAt) >= longestGuidePause {
+		s.guidePause = 0
+	}
+	s.guidePause = min(max(2*s.guidePause, firstGuidePause), longestGuidePause)
+	s.untold, s.guideAt = false, now.Add(s.guidePause)
+	s.Tell(now, Note{NoteGuide, s.guide.Bytes})
 }
 
 // Tell sends a note to the readers that take notes.
@@ -112,6 +146,7 @@ func (s *Server) greeting() (notes []Note) {
 
 // tickNotes plans a beat if one is due, and lets the notes leave that have waited.
 func (s *Server) tickNotes(now mono.Time) {
+	s.tickGuide(now)
 	brisk := s.beating && now.Sub(s.grownAt) < beatMemory || s.growths.Count(now, beatMemory) >= briskGrowths
 	brisk = brisk && len(s.guide.Bytes) > 0
 	if late := brisk && s.spacing(now) > 0; late != s.late {

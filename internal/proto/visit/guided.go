@@ -81,12 +81,19 @@ func (v *Visitor) tickGuide(now mono.Time) {
 }
 
 func (v *Visitor) useGuide(now mono.Time, guide *Guide) {
+	ranked := sameServers(v.guide, guide) && guide.List == v.list.Number && v.reader.HasMirrors()
 	if v.guide = guide; guide != nil && v.Follower != nil {
 		v.Follower.Guided(now, guide)
 	}
 	v.reader.Frugal = guide != nil && v.Follower != nil && v.Follower.Frugal()
 	v.reader.Roomy = guide != nil && guide.Room
-	v.useMirrors(now)
+	if !ranked {
+		v.useMirrors(now)
+	}
+}
+
+func sameServers(a, b *Guide) bool {
+	return a != nil && b != nil && a.List == b.List && bytes.Equal(a.Servers, b.Servers)
 }
 
 func (v *Visitor) useMirrors(now mono.Time) {
@@ -103,8 +110,7 @@ func (v *Visitor) takeGuide(now mono.Time, raw []byte) {
 	old, guide := v.guide, ParseGuide(raw)
 	v.told = true
 	v.useGuide(now, guide)
-	alike := old != nil && guide != nil && old.List == guide.List && bytes.Equal(old.Servers, guide.Servers) &&
-		guide.Census.Members() < 2*old.Census.Members()
+	alike := sameServers(old, guide) && guide.Census.Members() < 2*old.Census.Members()
 	v.unstored = v.unstored || !alike && v.Follower != nil
 	v.storeGuideIfDue(now)
 }
