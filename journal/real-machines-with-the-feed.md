@@ -201,3 +201,19 @@ That takes 17 Gbit/s of real packets, which one machine cannot pass. The smalles
 
 It also tries another shape of fleet. In the whole, a keeper's machine sent about 67,000 packets a second whatever their size, which is probably all that its tunnel passes. So the scenario's 21 Gbit/s are now divided among 48 keepers, at 440 Mbit/s each.
 The phones get 80 machines of 6 cores, and the keepers 4 cores each. No machine is made to fail, but the scenario's own faults remain.
+
+## Run 6, at 15357bb9: the busy channel did not catch up
+
+The run took 153 core-hours. **Of the 356 million pairs, 117 million had not arrived.** Twelve sleepers went without a push. Nothing was duplicated, reordered, falsely confirmed or falsely synced.
+
+The rehearsal was harder than we meant. With all 20,000 members and a seventh of the messages, a member writes and wakes a seventh as often as in the whole. So the sleepers lacked about twice as many bytes.
+It showed four things all the same.
+
+| What we saw | What we had guessed |
+| --- | --- |
+| Keepers' machines sent up to 100,000 packets a second. | That 67,000 was their limit. That was wrong. |
+| Phones served each other nothing, although the keepers were full for three minutes. | That they served too little |
+| In the last phase the keepers sent 330 GB, and the apps got 118. | That mirrors with the whole log would fill their lines with new bytes |
+| Over half of a keeper's packets were short, even with no new message anywhere. Many were [guides](guides-that-keep-changing.md). Keepers that had mirrored 6 channels mirrored 32 once the busy channel took their lines. | Nothing |
+
+No keeper stopped hearing its siblings.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 )
@@ -108,7 +109,7 @@ func (s *Server) tickGuide(now mono.Time) {
 	if now.Sub(s.guideAt) >= longestGuidePause {
 		s.guidePause = 0
 	}
-	s.guidePause = min(max(2*s.guidePause, firstGuidePause), longestGuidePause)
+	s.guidePause = max(backoff.Next(s.guidePause, longestGuidePause), firstGuidePause)
 	s.untold, s.guideAt = false, now.Add(s.guidePause)
 	s.Tell(now, Note{NoteGuide, s.guide.Bytes})
 }

@@ -14,12 +14,12 @@ func TestAFollowerStoresMirrorsThatComeOneByOneInOneWrite(t *testing.T) {
 	w.run(time.Minute)
 	stored := func() int { return len(visit.ParseGuide(ann.Settings().Fleet.Guide).Servers.Of(w.list)) }
 	first, seen := stored(), map[int]bool{}
-	for range 24 {
+	for range 32 {
 		w.invited(1).phone.SetFollowFrom(1)
 		w.run(time.Second)
 		seen[stored()] = true
 	}
-	w.run(10 * time.Second)
+	w.run(20 * time.Second) // the followers of a quiet channel may be told of the last mirror 16 s late
 	mirrors := len(mirrorsOf(spares, ann.ID()))
 	if delete(seen, first); len(seen) > 1 || mirrors < len(spares) {
 		t.Errorf("while %d mirrors came, it stored guides with so many servers: %v", mirrors, seen)
