@@ -1,7 +1,8 @@
 # How often should a follower be told of a new guide?
 
 **The problem.** In [run 6](real-machines-with-the-feed.md#run-6-at-15357bb9-the-busy-channel-did-not-catch-up) the keepers sent each awake phone about 21 short packets a second, when no channel had a new message.
-Those packets filled the phones' machines. A phone spent 7% of its CPU time on taking guides, which is how we found them.
+Those packets filled the phones' machines. A phone spent 7% of its CPU time on taking guides, so we blamed the guides' changes.
+**That guess was mostly wrong.** The profile has about one guide for each read that was opened, and followers that had been turned away were opening three a second. But the simulator showed that changes do cost most of the packets of a crowd's join.
 
 A guide names a channel's mirrors. Its seats review it five times a second, and each change went to every follower. In a quiet channel such a note is one cell, about two of parity and the reader's report.
 While a crowd gathers, mirrors are added one by one. Under overload they also come and go.

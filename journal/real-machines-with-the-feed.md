@@ -214,6 +214,6 @@ It showed four things all the same.
 | Keepers' machines sent up to 100,000 packets a second. | That 67,000 was their limit. That was wrong. |
 | Phones served each other nothing, although the keepers were full for three minutes. | That they served too little |
 | In the last phase the keepers sent 330 GB, and the apps got 118. | That mirrors with the whole log would fill their lines with new bytes |
-| Over half of a keeper's packets were short, even with no new message anywhere. Many were [guides](guides-that-keep-changing.md). Keepers that had mirrored 6 channels mirrored 32 once the busy channel took their lines. | Nothing |
+| Over half of a keeper's packets were short, even with no new message anywhere. Followers that had been turned away asked again without end, and [guides kept changing](guides-that-keep-changing.md). Keepers that had mirrored 6 channels mirrored 32 once the busy channel took their lines. | Nothing |
 
 No keeper stopped hearing its siblings.
