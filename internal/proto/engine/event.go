@@ -19,7 +19,7 @@ var (
 	// ErrFull means that the outbox or the disk has no room. Nothing was saved.
 	ErrFull = errors.New("no room for the message")
 	// ErrBusy means that the channel takes no more for now. It matches ErrFull too.
-	ErrBusy = fmt.Errorf("the channel is at its rate limit: %w", ErrFull)
+	ErrBusy = fmt.Errorf("the channel is busy: %w", ErrFull)
 	// ErrTooLarge means that a payload or a key is over its limit.
 	ErrTooLarge = errors.New("too large")
 	// ErrUnknownAnswer means that a message was to answer one that this member does not have. Nothing was saved.
