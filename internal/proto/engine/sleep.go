@@ -116,7 +116,7 @@ func (c *Channel) lostTouch(now mono.Time) {
 
 // Thawed says that the process has been frozen, so that every channel has to compare with its neighbours again.
 func (n *Node) Thawed(now mono.Time) {
-	n.pausedUntil = now
+	n.ranAt = now
 	n.tellMesh(now, n.thawed)
 }
 
@@ -131,11 +131,12 @@ func (n *Node) thawed(now mono.Time) {
 // NoticeSleep looks for a pause since the last input, and reports whether the whole machine has slept. A driver calls
 // it before every call that reads the node's state, since such a call may run before the overdue Tick.
 //
-// A frozen process misses its deadline. Sleep stops the monotonic clock but not the wall clock. Setting the wall
+// A frozen process misses its deadline, and takes no input either. A deadline alone proves nothing, since work that has
+// just become possible may have been due for long. Sleep stops the monotonic clock but not the wall clock. Setting the wall
 // clock forward looks like a sleep, and costs only a test of the links.
 func (n *Node) NoticeSleep(now mono.Time) bool {
-	if due := max(n.Deadline(), n.pausedUntil); now > due && now.Sub(due) > longPause {
-		n.pausedUntil = now
+	idle := now.Sub(n.ranAt)
+	if n.ranAt = now; idle > longPause && n.Deadline() < now.Add(-longPause) {
 		n.thawed(now)
 		n.thawKeeper(now, 0)
 	}
