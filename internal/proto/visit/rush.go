@@ -49,6 +49,7 @@ type Allowance struct {
 	// pools holds the loans of the desks that have any.
 	pools                     []*pool
 	lentParts, depositedParts halves
+	blindWatches              flow.Bucket
 }
 
 // Waited says how long a packet has.
