@@ -22,6 +22,9 @@ func (e *Endpoint) Describe(now mono.Time, other Server) string {
 	} else if c != nil {
 		text += fmt.Sprintf("; out: %d hellos unanswered", c.dial.tries)
 	}
+	if c != nil {
+		text += fmt.Sprintf("; arriving: %.0f%% out, %.0f%% in", 100*c.path.out.share(), 100*c.path.in.share())
+	}
 	var latest *guest
 	for _, g := range e.guests {
 		if g.key == other.Key && (latest == nil || g.serial > latest.serial) {

@@ -217,8 +217,8 @@ func (e *Endpoint) admit(now mono.Time, from netip.AddrPort, hello *greeting) {
 	e.load.Handshakes++
 	g := &guest{hello: hello.fingerprint, key: hello.from}
 	g.stream = e.newStream(now, from, slices.Concat([]byte{kindWelcome}, hello.session[:], hello.reply), hello.keys.toCaller, hello.keys.toServer, serverWindow)
-	if e.serves() && e.callers[Server{hello.from, from}] != nil { // a keeper calls only other keepers
-		g.joinKeepers()
+	if c := e.callers[Server{hello.from, from}]; c != nil && e.serves() { // a keeper calls only other keepers
+		g.joinKeepers(&c.path)
 	}
 	g.unproved, g.hellos = true, 1+hello.copies
 	g.timer, e.guests[hello.session] = e.newTimer(g.step), g

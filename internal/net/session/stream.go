@@ -46,6 +46,9 @@ type stream struct {
 	peerStrained bool
 	// broken is true once the other end has said goodbye or broken the rules, or the counter has run out.
 	broken bool
+	// path is nil unless both ends are keepers. It has been told of this end's packets up to told.
+	path *lossyPath
+	told tally
 
 	sender
 	receiver
@@ -85,16 +88,18 @@ const (
 )
 
 // sendAck sends an acknowledgement, and whatever else more appends unless that is nil.
-func (s *stream) sendAck(more func([]byte) []byte) {
+func (s *stream) sendAck(now mono.Time, more func([]byte) []byte) {
 	s.ackAt, s.unacked = mono.Never, 0
-	s.send(func(b []byte) []byte {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
-		b = binary.AppendUvarint(append(b, s.pauseByte()), uint64(s.trip/time.Millisecond))
-		if b = s.appendReceived(b); more != nil {
-			b = more(b)
-		}
-		return b
-	})
+	for range 1 + s.spares(now) {
+		s.send(func(b []byte) []byte {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.newest)), uint64(s.got))
+			b = binary.AppendUvarint(append(b, s.pauseByte()), uint64(s.trip/time.Millisecond))
+			if b = s.appendReceived(b); more != nil {
+				b = more(b)
+			}
+			return b
+		})
+	}
 }
 
 // pauseByte returns the seconds that a server asks its callers to leave between pings, or inTunnel, or underStrain.
@@ -131,6 +136,9 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 	if err != nil {
 		return false
 	}
+	if s.path != nil {
+		s.path.in.add(float64(max(counter, s.newest)-s.newest), 1)
+	}
 	if s.got++; counter > s.newest { // a replay shows no life
 		s.newest, s.heardAt = counter, now
 	}
@@ -141,6 +149,7 @@ func (s *stream) receive(now mono.Time, packet []byte, offset int, deliver func(
 	a.trip, a.base, a.bits = time.Duration(min(r.Uvarint(), 60_000))*time.Millisecond, r.Uvarint(), r.Sized()
 	if r.Err() == nil {
 		s.acknowledged(now, a)
+		s.noteArrivals(a)
 		// In a tunnel a spare packet gains nothing, and each one that the line loses holds up all later packets.
 		s.clean = s.clean || pause == inTunnel || s.endpoint.stall > 0
 	}

@@ -34,6 +34,7 @@ func (k *Keeper) Stored(id wire.ChannelID) {
 
 // Thawed implements engine.Keeper.
 func (k *Keeper) Thawed(now mono.Time, unseen time.Duration) {
+	k.pauses++
 	k.seats.Slept(now, unseen)
 	k.mirrors.Thawed(now)
 	k.reviewChanged(now)

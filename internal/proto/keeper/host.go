@@ -25,6 +25,8 @@ func (h *host) Call(to fleet.Keeper, request []byte, done func(mono.Time, []byte
 	return h.node.Call(&session.Call{To: session.Server(to), Request: request, Done: done})
 }
 
+func (h *host) Redial(to fleet.Keeper) { h.node.Redial(session.Server(to)) }
+
 func (h *host) Save(r seat.Record, done func(mono.Time, error)) {
 	h.node.InCommit(func() error { return save(h.config.FS, r) }, func(err error) { done(h.node.Now(), err) })
 }

@@ -141,6 +141,8 @@ func (k *keeper) Call(to fleet.Keeper, request []byte, done func(mono.Time, []by
 	return func() { cancelled = true }
 }
 
+func (*keeper) Redial(fleet.Keeper) {}
+
 func (k *keeper) Save(r Record, done func(mono.Time, error)) {
 	k.later(k, func() {
 		if k.saveErr == nil {

@@ -36,9 +36,12 @@ type Status struct {
 	PushesResuming int `json:"pushes_resuming,omitempty"`
 	// Silent holds the keys of the keepers that it has not heard for 5 s.
 	Silent []string `json:"silent"`
-	// SilentSessions describes, for the first few of those, what waits in the sessions with it. Its wording may change.
+	// SilentSessions describes the poll and the sessions of a few keepers that are silent or late, siblings first. Its wording may change.
 	SilentSessions []string `json:"silent_sessions,omitempty"`
-	Losses         []Loss   `json:"losses"`
+	// PollsReplaced counts the polls that went unanswered for too long, and Pauses the times that the keeper found that it had not run for seconds.
+	PollsReplaced uint64 `json:"polls_replaced,omitempty"`
+	Pauses        uint64 `json:"pauses,omitempty"`
+	Losses        []Loss `json:"losses"`
 	Usage
 }
 
@@ -155,6 +158,7 @@ func (s *Seats) Status(now mono.Time) Status {
 	if status.DiskError == "" && s.saveErr != nil {
 		status.DiskError = s.saveErr.Error()
 	}
+	status.PollsReplaced = s.pollsReplaced
 	status.Unconfirmed = now > s.confirmedAt.Add(fenceAfter)
 	for i := range s.shards {
 		sh := &s.shards[i]
@@ -181,4 +185,31 @@ func (s *Seats) Status(now mono.Time) Status {
 		}
 	}
 	return status
+}
+
+// Late is a keeper that is silent, or has long owed an answer.
+type Late struct {
+	fleet.Keeper
+	Sibling bool
+	// Unheard is for how long it has been silent, and PollAge for how long the present poll has been out, if one is.
+	Unheard, PollAge time.Duration
+}
+
+// Late returns those keepers, siblings first.
+func (s *Seats) Late(now mono.Time) []Late {
+	var siblings, others []Late
+	for _, p := range s.peers {
+		late := Late{Keeper: p.Keeper, Sibling: p.shared != 0, Unheard: now.Sub(p.heardAt)}
+		if p.cancel != nil {
+			late.PollAge = now.Sub(p.sentAt)
+		}
+		switch {
+		case !s.silent(now, p) && late.PollAge < lease/2:
+		case late.Sibling:
+			siblings = append(siblings, late)
+		default:
+			others = append(others, late)
+		}
+	}
+	return append(siblings, others...)
 }

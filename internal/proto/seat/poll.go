@@ -13,6 +13,9 @@ const (
 	pollEvery, rarePoll = 200 * time.Millisecond, 2 * time.Second
 	// quietAfter is for how long a sibling may go unheard before the next seat acts for it.
 	quietAfter = 700 * time.Millisecond
+	// A poll is replaced once it has been out for the lease, and twice as long as the last one was, but at most longestPoll.
+	// So a line that is only slow still finishes a long one.
+	longestPoll = time.Minute
 	// pageBytes is about how much of a feed one report holds, and parcelsBytes how much of tickets and bundles.
 	pageBytes, parcelsBytes = 64 << 10, 512 << 10
 	// questionsBytes is about how much one poll asks about annexes, and one report answers.
@@ -30,9 +33,12 @@ type peer struct {
 	heardAt, vouchedAt mono.Time
 	// readAt is when the last poll was sent whose report ended its feed.
 	readAt mono.Time
-	// pollAt is Never while a poll is out, which cancel ends.
+	// pollAt is when the next poll is sent. It replaces any that is still out, which cancel ends.
 	pollAt mono.Time
 	cancel func()
+	// The last poll was sent at sentAt. Took is for how long the last that was answered or overdue had been out.
+	sentAt mono.Time
+	took   time.Duration
 	// hurried is true if a poll has been replaced since the last answer. On a slow line, two would replace each other's for good.
 	hurried bool
 	// readings counts those that were begun.
@@ -79,10 +85,15 @@ func (p *peer) pollAnew(now mono.Time) {
 }
 
 func (s *Seats) poll(sentAt mono.Time, p *peer) {
+	if p.cancel != nil { // whatever holds it up may be the session's
+		p.took, s.pollsReplaced = sentAt.Sub(p.sentAt), s.pollsReplaced+1
+		p.cancel()
+		s.host.Redial(p.Keeper)
+	}
 	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants, questions: p.questions}
-	p.pollAt = mono.Never
+	p.sentAt, p.pollAt = sentAt, sentAt.Add(min(max(2*p.took, lease), longestPoll))
 	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
-		p.pollAt, p.cancel, p.hurried = now.Add(pollEvery), nil, false
+		p.pollAt, p.cancel, p.hurried, p.took = now.Add(pollEvery), nil, false, now.Sub(sentAt)
 		if r, ok := parseReport(answer); ok {
 			s.takeReport(now, sentAt, p, r)
 		}

@@ -24,6 +24,8 @@ import (
 type Host interface {
 	// Call repeats a request until it is answered or cancelled.
 	Call(to fleet.Keeper, request []byte, done func(now mono.Time, answer []byte)) (cancel func())
+	// Redial has the calls to a keeper go on in a new session.
+	Redial(to fleet.Keeper)
 	// Save writes the record durably.
 	Save(r Record, done func(now mono.Time, err error))
 	Wall() time.Time
@@ -128,6 +130,7 @@ type Seats struct {
 	// confirmedAt is when another keeper has last shown the same list, and polledAt when one has last reached this one.
 	confirmedAt, polledAt mono.Time
 	intakeWait            time.Duration
+	pollsReplaced         uint64
 	saving
 }
 
