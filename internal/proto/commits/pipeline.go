@@ -59,9 +59,6 @@ func (p *Pipeline) HasTasks() bool { return len(p.plans) > 0 }
 // HasWork reports whether a plan or a channel waits for a commit.
 func (p *Pipeline) HasWork() bool { return len(p.queued)+len(p.housekeeping)+len(p.plans) > 0 }
 
-// Running reports whether a commit has begun, and is not finished.
-func (p *Pipeline) Running() bool { return p.running }
-
 // Begin returns the next commit, or nil if there is nothing to do. A task that is not nil goes ahead of the queue.
 // The pipeline must be Ready, and for such a task not Merging.
 func (p *Pipeline) Begin(now mono.Time, task *Task) *Commit {

@@ -53,9 +53,9 @@ type pull struct {
 	// parts holds the IDs of the parts of long Lowers that the neighbour has listed or sent, and that were pending then.
 	parts []record.ID
 	// bytes counts those of wanted and got.
-	bytes                     int
-	beganAt, heardAt, fruitAt mono.Time
-	ended                     bool
+	bytes            int
+	heardAt, fruitAt mono.Time
+	ended            bool
 }
 
 // span is a range that has yet to be listed. It is asked for again at due.
@@ -79,7 +79,7 @@ type download struct {
 }
 
 func (e *Exchange) begin(now mono.Time, from *mesh.Peer, why purpose) *pull {
-	j := &pull{from: from, purpose: why, beganAt: now, heardAt: now, fruitAt: now}
+	j := &pull{from: from, purpose: why, heardAt: now, fruitAt: now}
 	e.pulls, e.due = append(e.pulls, j), now
 	return j
 }
