@@ -133,7 +133,7 @@ func (c *Channel) jammed(now mono.Time) bool {
 // putsOffLinks reports whether a visit is to go on, though the member has long been awake or has caught up. Links would take the
 // line or the CPU from the channels that are behind, or add to the load of keepers at which it waits its turn.
 func (c *Channel) putsOffLinks(now mono.Time) bool {
-	return c.strain.Holds(now) || c.node.intake.Busy(now) || c.visitor.Queued()
+	return c.strain.Holds(now) || c.node.intake.Busy(now) || c.visitor.Queued() || c.visitor.AwaitsItsTurn()
 }
 
 // putsOffSearches reports whether the member's gaps will be filled without them: by the feed, or at a keeper by the deposits that it is packing.

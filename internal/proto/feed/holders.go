@@ -52,8 +52,10 @@ func (r *Reader) Named(now mono.Time, keeper fleet.Keeper, heads []wire.ID) {
 	if h.askAt <= now {
 		h.askAt = now.Add(r.config.Sessions.Trip())
 	}
-	if h.busy && r.Urgent { // the app may only just have begun to wait
-		h.restUntil = min(h.restUntil, now.Add(longRest))
+	for _, asked := range append([]*holder{h}, r.mirrors...) {
+		if asked.busy && r.Urgent { // the app may only just have begun to wait
+			asked.restUntil = min(asked.restUntil, now.Add(longRest))
+		}
 	}
 	h.heads, h.asked, h.refusals, h.dismissed = heads, nil, 0, false
 	r.due = min(r.due, now)

@@ -14,8 +14,9 @@ import (
 // among them. Only the seats' heads say what it lacks. Whatever a mirror does not bring, the reader asks a seat for.
 
 const (
-	// A reader asks up to mirrorTries that are busy before it turns to the seats and to helpers.
-	mirrorTries = 3
+	// A reader that has found mirrorTries busy waits for those, and turns to helpers. A crowd that asked the three seats too would swamp them.
+	// It asks one more for each widenEvery that it has been behind, and the seats once no mirror is left.
+	mirrorTries, widenEvery = 3, 15 * time.Second
 	// A mirror that has failed or is full is left alone for shunFor. After maxFailures in a row, all are for directFor.
 	shunFor, maxFailures, directFor = 5 * time.Second, 3, 2 * time.Second
 	// A mirror has failed if its first bytes take over firstBytesWait and four round trips, or its bytes have added nothing to the log for
@@ -97,12 +98,26 @@ func (r *Reader) bestMirror(now mono.Time) *holder {
 			r.chosen = h
 			return h
 		case now < h.restUntil && h.busy:
-			if busy, r.due = busy+1, min(r.due, h.restUntil); busy == mirrorTries {
+			if busy, r.due = busy+1, min(r.due, h.restUntil); busy == r.tries(now) {
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+// tries returns how many busy mirrors are enough to wait for.
+func (r *Reader) tries(now mono.Time) int { return mirrorTries + int(r.Lag(now)/widenEvery) }
+
+// mirrorsAreBusy reports whether the reader is to wait for those that have said so.
+func (r *Reader) mirrorsAreBusy(now mono.Time) bool {
+	busy := 0
+	for _, h := range r.mirrors {
+		if h.busy && now < h.restUntil {
+			busy++
+		}
+	}
+	return busy >= r.tries(now) && now >= r.directUntil && r.bestMirror(now) == nil
 }
 
 // mirrorFor returns a mirror that may have what the seats have named, or nil. Seat is the one that would be read, or nil if all are busy.

@@ -193,6 +193,9 @@ func (r *Reader) Behind() bool {
 // Hopeful reports whether the reader is Behind, and has no reason to doubt that waiting will end that.
 func (r *Reader) Hopeful() bool { return r.Behind() && !r.failed }
 
+// Starved reports whether the reader waits for keepers that have said that they are busy.
+func (r *Reader) Starved() bool { return r.starved }
+
 // Supplied reports whether the reader is Behind, and either has only just become so, or gets bytes at a useful rate.
 func (r *Reader) Supplied(now mono.Time) bool {
 	// The intake's meter is slow to rise, so a read that has yet to reach the end is also judged by itself.
@@ -303,7 +306,9 @@ func (r *Reader) gaps() []wire.ID {
 func (r *Reader) openNext(now mono.Time) {
 	r.forgetTriesAfterProgress(now)
 	next, waits, busy := r.choose(now, r.gaps())
-	if next != nil || busy {
+	if next != nil && r.mirrorsAreBusy(now) {
+		next, waits, busy = nil, true, true
+	} else if next != nil || busy {
 		next = cmp.Or(r.mirrorFor(now, next, r.gaps()), next)
 	}
 	followed := r.toFollow(now)

@@ -110,7 +110,7 @@ func (r *Reader) endSlices() {
 		return
 	}
 	r.dropSlices(0)
-	for _, h := range r.keepers {
+	for _, h := range slices.Concat(r.keepers, r.mirrors) {
 		if h.busy && h.openedAt != 0 {
 			h.restUntil = min(h.restUntil, h.openedAt.Add(longRest))
 		}
@@ -146,7 +146,7 @@ func (r *Reader) tickSlices(now mono.Time) {
 	r.assignSlices(now)
 	reading := len(r.slices) > 0 && r.slices[0].read != nil
 	if !reading && !r.Verifying() && (len(r.helpers) == 0 || r.complete && len(r.slices) == 0) {
-		for _, h := range r.keepers {
+		for _, h := range slices.Concat(r.keepers, r.mirrors) {
 			if h.busy && r.complete && r.handed > 0 {
 				h.restUntil = 0 // what is left is probably short enough for a busy keeper
 			}

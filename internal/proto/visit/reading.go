@@ -89,6 +89,9 @@ func (v *Visitor) Lag(now mono.Time) time.Duration { return v.reader.Lag(now) }
 // Supplied is [feed.Reader.Supplied].
 func (v *Visitor) Supplied(now mono.Time) bool { return v.reader.Supplied(now) }
 
+// AwaitsItsTurn reports whether the member waits for a backlog at the busy keepers of a channel whose members follow.
+func (v *Visitor) AwaitsItsTurn() bool { return v.HasFollowers() && v.reader.Starved() }
+
 // readSeat returns the seat that is being read, or -1.
 func (v *Visitor) readSeat() int { return slices.Index(v.keepers[:], v.reader.Source()) }
 

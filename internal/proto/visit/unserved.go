@@ -20,7 +20,7 @@ type lineProbe struct {
 // reviewUnserved follows tickReading.
 func (v *Visitor) reviewUnserved(now mono.Time) {
 	// The visitors of a large or busy channel would jam its mesh, so they wait for helpers.
-	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && !v.reader.Slicing() && !v.streams && !v.member.Crowd()
+	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && !v.reader.Slicing() && !v.streams && !v.member.Crowd() && !v.HasFollowers()
 	// A look that waits at a gap may never end, though the keepers have sent all that they have.
 	served := v.current || len(v.rounds) > 0 && v.rounds[0].answered() && !v.Pulling()
 	if served || v.channelLost() || trickles {
