@@ -19,9 +19,12 @@ const (
 	backlogCost, followerCost = 1.3, 2.2
 	// A large channel reserves crowdCost bytes a second for each follower, however quiet it is. A peak then finds the mirrors in
 	// place, and does not send a crowd into the mesh at once. Few channels peak together, so no channel counts another's reserve.
-	crowdCost = 100 << 10
+	// Beyond a server's first fullyReserved followers it reserves half of that, since each mirror costs its followers a handshake.
+	crowdCost, fullyReserved = 100 << 10, 100
 	// A short bundle still takes about six packets for each follower, with parity, reports and watches. Those count as bundleCost bytes.
 	bundleCost = 8 << 10
+	// A channel's backlogs compete with up to maxRivals times as much.
+	maxRivals = 20
 	// loadMemory is over about how long rates are measured.
 	loadMemory = time.Second
 	// A follower is admitted while the keeper's followers stay under admitBelow of its budget, and a frugal one under frugalBelow.
@@ -50,6 +53,12 @@ type Egress struct {
 
 // Load returns how many bytes a second the keeper's readers take.
 func (e *Egress) Load(now mono.Time) float64 { return e.backlogs.Rate(now, loadMemory) + e.following }
+
+// LoadBeside returns the part of Load that competes with a channel whose backlogs take so many bytes a second. Followers go
+// before backlogs, so those count only in proportion to the channel's own.
+func (e *Egress) LoadBeside(now mono.Time, backlogs float64) float64 {
+	return min(e.backlogs.Rate(now, loadMemory), maxRivals*backlogs) + e.following
+}
 
 // metering is one server's part in that.
 type metering struct {
@@ -90,7 +99,7 @@ func (s *Server) reserveFor(followers int) float64 {
 	if !s.guide.Crowd {
 		return 0
 	}
-	return float64(followers) * crowdCost
+	return float64(followers+min(followers, fullyReserved)) * crowdCost / 2
 }
 
 func (s *Server) costOfFollower(now mono.Time) float64 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/backoff"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -27,8 +28,9 @@ const (
 	// Two keepers' guides may differ for a moment. So a reader moves to a better mirror at most every moveEvery.
 	moveEvery = time.Second
 	// A reader that has been turned away reads again after fullPause, so that it stays up to date while it links. If the fleet has
-	// room, it tries one other keeper at once.
-	fullPause = 300 * time.Millisecond
+	// room, it tries one other keeper at once. A member that is short of CPU puts off linking, so the pause doubles while
+	// nothing is new, up to longestFullPause. Its watch tells it of news.
+	fullPause, longestFullPause = 300 * time.Millisecond, 10 * time.Second
 )
 
 type mirroring struct {
@@ -40,6 +42,9 @@ type mirroring struct {
 	moveAt mono.Time
 	// leaveLateAt is when it may next leave one for being late, and turnedAt when one last turned it away.
 	leaveLateAt, turnedAt mono.Time
+	// turnedWith is the last bundle of the log at that time, and turnedPause the last pause.
+	turnedWith  wire.ID
+	turnedPause time.Duration
 	// eager is true if a mirror is to be read before any seat has named its heads.
 	eager bool
 	// misplaced, unless nil, is a read that began before the reader knew of mirrors.
@@ -171,7 +176,7 @@ func (r *Reader) watchMirror(now mono.Time) {
 	case d.full:
 		r.closeRead()
 		if d.holder.busy = false; !r.Roomy || now.Sub(r.turnedAt) < fullPause {
-			r.followAt = now.Add(fullPause)
+			r.pauseAfterFull(now)
 		}
 		r.turnedAt = now
 		if d.holder.mirror {
@@ -186,6 +191,14 @@ func (r *Reader) watchMirror(now mono.Time) {
 	case r.failing(d.holder) || now >= r.failsAt(d):
 		r.ShunMirror(now)
 	}
+}
+
+func (r *Reader) pauseAfterFull(now mono.Time) {
+	if latest := r.latest(); latest != r.turnedWith {
+		r.turnedWith, r.turnedPause = latest, 0
+	}
+	r.turnedPause = max(backoff.Next(r.turnedPause, longestFullPause), fullPause)
+	r.followAt = now.Add(r.turnedPause)
 }
 
 // failsAt returns when a read from a mirror counts as failed, unless it gets further.

@@ -88,3 +88,74 @@ func TestAReaderThatWaitsForBusyMirrorsDoesNotLink(t *testing.T) {
 	}
 	w.reaches(10*time.Second, last, sleeper)
 }
+
+func TestALateFollowerThatIsTurnedAwayAsksEverMoreRarelyAndStillGetsNews(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.addSpares(0, followerMbit)
+	members := w.followers(9)
+	late, packets := members[len(members)-1], 0
+	late.phone.Sleep(w.now)
+	w.run(30 * time.Second)
+	for _, m := range members[:len(members)-1] { // so that they take all places
+		m.phone.SetMetered(w.now, true)
+		m.phone.Sleep(w.now)
+		m.phone.Wake(w.now)
+	}
+	w.run(10 * time.Second)
+	lag := func(d time.Duration) {
+		for range d / (50 * time.Millisecond) {
+			late.phone.Waited(w.now, 200*time.Millisecond)
+			w.run(50 * time.Millisecond)
+		}
+	}
+	lag(time.Second)
+	late.phone.Wake(w.now)
+	lag(20 * time.Second)
+	w.hold = func(p packet) bool {
+		if p.from == late.phone.addr {
+			packets++
+		}
+		return false
+	}
+	if lag(20 * time.Second); packets > 60 || late.linked() {
+		t.Errorf("in 20 quiet seconds it has sent %d packets; it has linked: %v", packets, late.linked())
+	}
+	id := members[0].send("news")
+	if lag(3 * time.Second); !late.Had(id) {
+		t.Error("it has missed a message")
+	}
+}
+
+func TestAQuietChannelGetsMirrorsWhileAnotherChannelsBacklogsFillTheLines(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	spares := w.addSpares(4, 4)
+	quiet, author := w.followers(12), w.attached(2)
+	var sleepers []member
+	for range 36 {
+		m := w.invited(2)
+		m.phone.SetMetered(w.now, true)
+		sleepers = append(sleepers, m)
+	}
+	for _, m := range slices.Concat(quiet, sleepers) {
+		m.phone.Sleep(w.now)
+	}
+	author.phone.SetMetered(w.now, true)
+	for range 300 {
+		author.keep(strings.Repeat("x", 4000))
+	}
+	w.within(3*time.Minute, "the end of the mirrors", func() bool { return len(mirrorsOf(spares, secret(1).Channel())) == 0 })
+	for _, m := range sleepers {
+		m.phone.Wake(w.now)
+		w.run(150 * time.Millisecond)
+	}
+	w.run(3 * time.Second)
+	for _, m := range quiet {
+		m.phone.Wake(w.now)
+	}
+	w.run(3 * time.Second)
+	if mirrors := len(mirrorsOf(spares, secret(1).Channel())); mirrors < len(spares)-1 {
+		t.Errorf("%d of %d keepers mirror the quiet channel", mirrors, len(spares))
+	}
+}

@@ -19,7 +19,7 @@ const (
 	maxMirrors, heavyMirrors = 32, 8
 	// Each window has up to windowBytes, and all together up to allWindowsBytes.
 	windowBytes, allWindowsBytes int64 = 128 << 20, 512 << 20
-	// A keeper whose load is over busyLoad of its budget declines to mirror a further channel.
+	// A keeper whose load is over busyLoad of its budget declines to mirror a further channel. Backlogs count only against one that is much read.
 	busyLoad = 0.7
 	// reportEvery is the pause between two reports to a seat. One that has not answered for quietAfter is not followed.
 	reportEvery, quietAfter = 200 * time.Millisecond, 700 * time.Millisecond
@@ -93,7 +93,11 @@ func (s *Service) accept(now mono.Time, from wire.Key, q invitation) bool {
 		m.wantedAt = now
 		return true
 	}
-	if len(s.mirrors) >= maxMirrors+heavyMirrors*int(flag(q.heavy)) || egress.Load(now) > busyLoad*egress.Rate {
+	places, load := maxMirrors, egress.LoadBeside(now, 0)
+	if q.heavy {
+		places, load = maxMirrors+heavyMirrors, egress.Load(now)
+	}
+	if len(s.mirrors) >= places || load > busyLoad*egress.Rate {
 		return false
 	}
 	m := &mirror{service: s, channel: channel, link: q.link, source: -1, due: now, wantedAt: now, vouchedAt: mono.LongAgo}

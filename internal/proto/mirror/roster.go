@@ -103,12 +103,12 @@ type post struct {
 func (l load) spare() float64 { return max(l.budget-(l.all-l.channel), l.budget*leastShare) }
 
 func (s *Service) loadOf(now mono.Time, reads *feed.Server) load {
-	l := load{all: s.config.Egress.Load(now), budget: s.config.Egress.Rate}
+	l := load{budget: s.config.Egress.Rate}
 	if reads != nil {
 		l.channel = reads.Load(now)
-		l.followers, l.following = reads.Followers(), reads.Following()
-		l.all += reads.Reserve()
+		l.followers, l.following, l.all = reads.Followers(), reads.Following(), reads.Reserve()
 	}
+	l.all += s.config.Egress.LoadBeside(now, l.channel-l.following)
 	return l
 }
 
