@@ -123,13 +123,25 @@ func (p *plan) sends(id wire.ID) bool {
 	return !skipped && id.Height >= p.floor
 }
 
-// fill returns the next frames, of about so many bytes. It returns none while the walk goes on, or the log has nothing new.
-func (p *plan) fill(bytes int) (c chunk) {
-	if p.walk != nil {
-		if !p.walk.Step() {
-			return c
-		}
+// hurry has the wanted IDs sent ahead of their walk, and lets that end early.
+func (p *plan) hurry() {
+	w := p.walk
+	w.Hasty, p.first = true, append(p.first, w.Wanted...)
+	w.Omits = func(id wire.ID) bool { return !p.sends(id) || among(w.Wanted, id) }
+	w.Found = slices.DeleteFunc(w.Found, w.Omits)
+}
+
+// stepWalk does nothing once the walk has ended.
+func (p *plan) stepWalk() {
+	if p.walk != nil && p.walk.Step() {
 		p.first, p.walk = append(p.first, p.walk.Found...), nil
+	}
+}
+
+// fill returns the next frames, of about so many bytes. It returns none while they wait for the walk, or the log has nothing new.
+func (p *plan) fill(bytes int) (c chunk) {
+	if p.stepWalk(); p.walk != nil && !p.walk.Hasty {
+		return c
 	}
 	if p.through > 0 && !p.toldTop {
 		c.add(frameTop, binary.AppendUvarint(nil, p.log.Top()))
@@ -140,7 +152,7 @@ func (p *plan) fill(bytes int) (c chunk) {
 			c.addBundle(b.ID, b.Raw, p.partial)
 		}
 	}
-	if c.size >= bytes {
+	if c.size >= bytes || p.walk != nil {
 		return c
 	}
 	records, next, ended := p.scan(bytes - c.size)

@@ -18,6 +18,9 @@ const (
 	shortRead = 128 << 10
 	// After its first step, the oldest walk goes on every stepEvery. That leaves most of a keeper's time to its deposits.
 	stepEvery = 10 * time.Millisecond
+	// A reader may leave a silent holder after half a second, and the next holder would begin the walk anew. So a walk that
+	// has lasted for hurryAfter sends the wanted IDs ahead, and each request gets the reader further.
+	hurryAfter = 250 * time.Millisecond
 )
 
 // Host is the node that a [Server] works for.
@@ -71,6 +74,8 @@ type stream struct {
 	notes  []Note
 	// suppliedAt is when the source last got a chunk.
 	suppliedAt mono.Time
+	// hurryAt is when its walk has lasted too long.
+	hurryAt mono.Time
 	admission
 }
 
@@ -100,7 +105,7 @@ func (s *Server) Serve(now mono.Time, request session.Request, q *Request) {
 		st.notes = s.greeting()
 	}
 	if s.streams = append(s.streams, st); st.walks() {
-		s.walking = append(s.walking, st)
+		s.walking, st.hurryAt = append(s.walking, st), now.Add(hurryAfter)
 	}
 	if busy != nil { // nothing is read until the endpoint has admitted it
 		st.source.open(now, busy, q.Claim)
@@ -146,7 +151,7 @@ func (s *Server) Tick(now mono.Time) {
 	steps := now >= s.stepAt
 	for _, st := range slices.Clone(s.streamsToTick(now)) {
 		switch {
-		case !st.walks():
+		case !st.walks() || st.hungry && st.isDueToHurry(now):
 			st.supply(now)
 		case steps && st.hungry:
 			steps, s.stepAt = false, now.Add(stepEvery)
@@ -190,6 +195,9 @@ func (st *stream) supply(now mono.Time) {
 		st.resumeBy(at)
 		return
 	}
+	if st.isDueToHurry(now) {
+		st.plan.hurry()
+	}
 	var c chunk
 	if !st.turnedAway {
 		c = st.plan.fill(st.chunkSize)
@@ -213,6 +221,10 @@ func (st *stream) supply(now mono.Time) {
 	st.hungry, st.follows = false, st.plan.atEnd || st.follows && busy == nil
 	st.suppliedAt = now
 	st.source.add(now, c.finish(), st.plan.atEnd, busy)
+}
+
+func (st *stream) isDueToHurry(now mono.Time) bool {
+	return st.walks() && !st.plan.walk.Hasty && now >= st.hurryAt
 }
 
 func (st *stream) abort(answer []byte) {

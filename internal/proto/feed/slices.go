@@ -37,6 +37,8 @@ const (
 	keepersLead = 32
 	// maxTakeovers is how often a slice may pass from a late holder to an idle one.
 	maxTakeovers = 3
+	// maxDoublings is how often the wait for a slice's silent holder doubles, which is to about a minute.
+	maxDoublings = 5
 	// A keeper that is too busy for a slice is left alone for sliceRest, while there are other holders.
 	sliceRest = 4 * longRest
 )
@@ -64,8 +66,8 @@ type slice struct {
 	// after is the last record that is known to have come, or zero, and reached the greatest height among those.
 	after   wire.ID
 	reached uint64
-	// takeovers counts how often it was taken from a holder that was late.
-	takeovers int
+	// takeovers counts how often it was taken from a holder that was late, and silences from one that was silent.
+	takeovers, silences int
 	// read is nil while no holder has the slice, and once it is whole.
 	read  *read
 	whole bool
@@ -130,10 +132,18 @@ func (r *Reader) dropSlices(kept int) {
 // tickSlices hands over what has come in order, and keeps the holders at work.
 func (r *Reader) tickSlices(now mono.Time) {
 	for _, s := range r.slices {
-		if d := s.read; d != nil && (r.failing(d.holder) || !d.atEnd && now.Sub(d.holder.heardAt) >= max(slowHolder, 2*r.sliceTime()) && r.config.Intake.Room() > 0) {
-			r.dropHolder(d.holder)
-			d.holder.restUntil = now.Add(refusedRest)
+		d := s.read
+		if d == nil {
+			continue
 		}
+		if !r.failing(d.holder) {
+			if !r.isSilent(now, d) {
+				continue
+			}
+			s.silences++
+		}
+		r.dropHolder(d.holder)
+		d.holder.restUntil = now.Add(refusedRest)
 	}
 	if !r.repairSlices() {
 		r.endSlices()
@@ -153,6 +163,12 @@ func (r *Reader) tickSlices(now mono.Time) {
 		}
 		r.endSlices()
 	}
+}
+
+// isSilent reports whether a slice's holder has long sent nothing. All holders may need that long for it, so each further one gets twice the time.
+func (r *Reader) isSilent(now mono.Time, d *read) bool {
+	patience := max(slowHolder, 2*r.sliceTime()) << min(d.slice.silences, maxDoublings)
+	return !d.atEnd && now.Sub(d.holder.heardAt) >= patience && r.config.Intake.Room() > 0
 }
 
 // repairSlices puts a slice first that asks for what the earlier ones have left out, if the member has had to park
