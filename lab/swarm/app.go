@@ -25,6 +25,8 @@ type app struct {
 	// called holds the sends that an earlier process has made, though they were due after this one's start. A supervisor
 	// that is late starts a process after its time.
 	called map[message]bool
+	// joining holds the channels for which the record had no Joined at the start.
+	joining map[int]bool
 	sleeper
 
 	mu     sync.Mutex
@@ -39,10 +41,15 @@ type app struct {
 }
 
 func newApp(w *world) (*app, error) {
-	called := map[message]bool{}
+	called, joining := map[message]bool{}, map[int]bool{}
+	for _, c := range w.Channels {
+		joining[c.Index] = true
+	}
 	ledger, err := record.Load(w.Record, func(e record.Event) {
 		if e.Kind == record.Sending && e.Then >= w.Started {
 			called[message{e.Channel, e.Seq}] = true
+		} else if e.Kind == record.Joined {
+			delete(joining, int(e.Channel))
 		}
 	})
 	if err != nil {
@@ -51,7 +58,7 @@ func newApp(w *world) (*app, error) {
 	log, err := record.Append(w.Record, ledger.Events)
 	a := &app{
 		sleeper: sleeper{nudges: make(chan nudge, maxNudges)}, positions: map[int]record.Position{},
-		world: w, ledger: ledger, log: log, called: called, alarm: time.NewTimer(0),
+		world: w, ledger: ledger, log: log, called: called, joining: joining, alarm: time.NewTimer(0),
 		script: plan.NewApp(w.Seed, w.End), failed: make(chan error, 1),
 	}
 	for _, c := range w.Channels {

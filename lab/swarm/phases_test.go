@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,5 +81,31 @@ func TestAPhaseNamesItsLastMachineAndCountsUseUpToTheTail(t *testing.T) {
 	}
 	if last := p.Last[0]; last.Machine != 9 || last.Phone != 9 || last.Use.StolenPercent != 50 {
 		t.Errorf("the last machine is %+v", last)
+	}
+}
+
+// slowJoiners is Skein with phones whose joins do not end in their first process.
+type slowJoiners struct {
+	Skein
+	started sync.Map
+	// resumed counts the later processes that still watch the join.
+	resumed atomic.Int32
+}
+
+func (s *slowJoiners) Open(p *Phone) (Node, error) {
+	if _, again := s.started.LoadOrStore(p.Index, true); !again {
+		p.Joining = nil
+	} else if p.Joining[0] {
+		s.resumed.Add(1)
+	}
+	return s.Skein.Open(p)
+}
+
+func TestAJoinThatEndsAfterARestartIsStillCounted(t *testing.T) {
+	t.Parallel()
+	system := new(slowJoiners)
+	r, err := Run(t.Context(), Config{Scenario: small(t, "120s", fault("kill", "1s", `for = ["500ms", "500ms"]`)), System: system})
+	if wantKept(t, r, err); system.resumed.Load() != 1 {
+		t.Errorf("%d restarted phones have gone on watching their joins", system.resumed.Load())
 	}
 }

@@ -75,8 +75,8 @@ type Phone struct {
 	KeeperUplinkMbit uint
 	// StatusLog, if set, is the file to which a keeper appends its status every few seconds.
 	StatusLog string
-	// WarmsUp is true if the node starts before the sending period.
-	WarmsUp bool
+	// Joining holds the channels whose joins no earlier process has seen end. It is empty for a phone that joins after the warm-up.
+	Joining map[int]bool
 	// Addr returns the address at which a node starts.
 	Addr func(node int) netip.AddrPort
 	// Conn is the impaired socket. It is nil under a [Network]: then listen on Addr(Index).

@@ -137,7 +137,10 @@ func (w *world) live(ctx context.Context, system System) error {
 		Carried: func(messages int) { w.meter.At(w.now()).Carried.Add(uint32(messages)) },
 	}
 	p.Waste, p.InSendingPeriod = w.waste, func() bool { return w.Start <= w.now() && w.now() < w.End }
-	p.KeeperUplinkMbit, p.StatusLog, p.WarmsUp = w.KeeperUplinkMbit, w.StatusLog, opened < w.Start
+	p.KeeperUplinkMbit, p.StatusLog = w.KeeperUplinkMbit, w.StatusLog
+	if !w.history.Load().Joiner(w.Node) {
+		p.Joining = w.app.joining
+	}
 	p.Pass, p.Stored, p.Pushed, p.Asleep = w.Pass, w.app.stored, w.app.pushed, w.StartsAsleep()
 	if w.conn == nil {
 		p.Addr = func(node int) netip.AddrPort { return w.Addrs[node] }
