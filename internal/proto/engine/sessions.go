@@ -31,6 +31,8 @@ type calling struct {
 	// served meters the streams of the endpoint, which had sent servedBytes when it was last looked at.
 	served      flow.Meter
 	servedBytes uint64
+	// pausingUntil is until when a further pause does not end the sessions.
+	pausingUntil mono.Time
 	// followFrom is that of SetFollowFrom.
 	followFrom int
 	// callsBack holds what the endpoint's last Flush has asked of the engine.

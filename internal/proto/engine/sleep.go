@@ -93,13 +93,21 @@ func (n *Node) placeGroups(now mono.Time) {
 // longPause is how late a node must be woken for it to doubt that it is up to date.
 const longPause = 2 * time.Second
 
-// lostTouch has every channel compare with its neighbours again.
-func (n *Node) lostTouch(now mono.Time) {
+// A phone that pauses again within pausesApart is taken to be short of CPU, and not to have been frozen.
+const pausesApart = 20 * time.Second
+
+// compareAgain has every channel compare with its neighbours again.
+func (n *Node) compareAgain(now mono.Time) {
 	for _, c := range n.channels {
 		c.revisitInTunnel(now)
 		c.lostTouch(now)
 		c.emit(Event{Kind: StatusChanged})
 	}
+}
+
+// lostTouch also ends the node's sessions, since it may have another address.
+func (n *Node) lostTouch(now mono.Time) {
+	n.compareAgain(now)
 	n.hangUp(now)
 	if n.endpoint != nil || n.mesh.Stall() > 0 { // the next sessions may go through a tunnel, or no longer
 		n.sessions().SetStall(n.mesh.Stall())
@@ -120,9 +128,15 @@ func (n *Node) Thawed(now mono.Time) {
 	n.tellMesh(now, n.thawed)
 }
 
-// thawed is lostTouch after a time in which the node did not run.
+// thawed is lostTouch after a time in which the node did not run. A phone that is short of CPU keeps its sessions and its hellos.
+// Their answers lie unread in its socket, and those to any new hellos would too.
 func (n *Node) thawed(now mono.Time) {
-	n.lostTouch(now)
+	if now < n.pausingUntil && n.keeper == nil {
+		n.compareAgain(now)
+	} else {
+		n.lostTouch(now)
+	}
+	n.pausingUntil = now.Add(pausesApart)
 	for _, c := range n.channels {
 		c.history.Thawed(now)
 	}
@@ -147,6 +161,7 @@ func (n *Node) NoticeSleep(now mono.Time) bool {
 		return false
 	}
 	n.tellMesh(now, func(now mono.Time) {
+		n.pausingUntil = 0 // the sessions' timers have stood still
 		n.thawed(now)
 		if n.thawKeeper(now, slept); slept > mesh.LongPause {
 			n.mesh.Returned(now, min(slept, introducer.Refresh))
