@@ -44,9 +44,12 @@ func (c *Channel) entranceDeadline() mono.Time {
 }
 
 func (c *Channel) tickEntrance(now mono.Time) {
+	if c.entrance != nil && c.lag() > 0 {
+		c.entrance.Excuse(now)
+	}
 	switch e := c.entrance; {
 	case e == nil:
-	case !c.Awake() || !e.Waits(now):
+	case !c.Awake() || !e.Waits(now, (*enrolled)(c).Sending()):
 		c.closeEntrance(now)
 	case e.Guide == nil:
 	case c.visitor != nil:

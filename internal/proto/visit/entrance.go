@@ -10,14 +10,15 @@ import (
 	"kestrel.example/skein/internal/net/session"
 )
 
-// entrancePatience is how long a newcomer waits for keepers that are alive but busy. Its links would only add to their load.
-const entrancePatience = 10 * time.Second
+// A newcomer waits entrancePatience for keepers that are alive, and entranceQueue if they say that they are busy. Its links would only add to their load.
+const entrancePatience, entranceQueue = 10 * time.Second, time.Minute
 
 // Entrance is a newcomer's question whether it can join through the keepers alone, with no links. One keeper's yes is enough,
 // since it only saves time. It takes two that say no or are silent, so that a keeper which restarts sends no crowd into the mesh.
 type Entrance struct {
 	guest
-	since mono.Time
+	// It began at since, and a keeper last had it wait in line at queuedAt, if that is later.
+	since, queuedAt mono.Time
 	// So many keepers were asked. Calls holds the questions to those that have not said no.
 	calls []*session.Call
 	asked int
@@ -28,7 +29,7 @@ type Entrance struct {
 
 // NewEntrance asks some of the channel's keepers.
 func NewEntrance(now mono.Time, config Config, keepers []fleet.Keeper) *Entrance {
-	e := &Entrance{guest: guest{Config: config, due: now.Add(checkEvery)}, since: now, asked: len(keepers)}
+	e := &Entrance{guest: guest{Config: config, due: now.Add(checkEvery)}, since: now, queuedAt: now, asked: len(keepers)}
 	for _, k := range keepers {
 		call := e.callOn(now, k, kindGuide, []byte{asNewcomer}, func(_ mono.Time, s standing, rest *wire.Reader) {
 			raw := rest.Bytes(rest.Len())
@@ -43,15 +44,25 @@ func NewEntrance(now mono.Time, config Config, keepers []fleet.Keeper) *Entrance
 	return e
 }
 
-// Waits reports whether the newcomer should go on without links for now.
-func (e *Entrance) Waits(now mono.Time) bool {
+// Waits reports whether the newcomer should go on without links for now. Sending is true if it has a message, which neighbours could take.
+func (e *Entrance) Waits(now mono.Time, sending bool) bool {
 	noes := e.asked
 	for _, call := range e.calls {
 		noes -= int(flag(!e.Sessions.Failing(call.To)))
+		if e.Sessions.Queued(now, call.To) {
+			e.queuedAt = now
+		}
+	}
+	until := e.since.Add(entrancePatience)
+	if !sending { // its turn may have come just now
+		until = min(e.queuedAt.Add(entrancePatience), e.since.Add(entranceQueue))
 	}
 	e.due = now.Add(checkEvery)
-	return now.Sub(e.since) < entrancePatience && (e.Guide != nil || noes < min(fleet.Quorum, e.asked))
+	return now < until && (e.Guide != nil || noes < min(fleet.Quorum, e.asked))
 }
+
+// Excuse says that the newcomer is short of CPU itself. That counts like a wait in line, since links would cost it more.
+func (e *Entrance) Excuse(now mono.Time) { e.queuedAt = now }
 
 // Cancel ends its calls.
 func (e *Entrance) Cancel() {
