@@ -59,6 +59,7 @@ type Driver struct {
 	// shutAtStart holds the channels that the start set aside, and never changes. Their mutexes come before Mu.
 	shutAtStart map[wire.ChannelID]*sync.Mutex
 	stall       stallWatch
+	tickets     ticketFile
 	traffic     Note[Traffic]
 
 	// Mu guards all below. A call that may give the engine work takes it through Step or BeginStep.

@@ -32,7 +32,7 @@ func (d *Driver) Open(dir string, c Config, owner Owner) (err error) {
 		return fmt.Errorf("open the node: %w", err)
 	}
 	d.owner, d.observe, d.socket.conn = owner, c.Hooks.Observe, tuned(c.Conn)
-	d.commits, d.Done = make(chan *engine.Commit, 1), make(chan struct{})
+	d.commits, d.Done, d.tickets = make(chan *engine.Commit, 1), make(chan struct{}), newTicketFile()
 	d.Log, d.flushLog = logqueue.New(c.Logger)
 	d.finder = newFinder(d, c.Hooks.Resolver)
 	if err := d.open(dir, c); err != nil {
@@ -126,7 +126,7 @@ func (d *Driver) open(dir string, c Config) (err error) {
 	d.Engine, err = engine.Open(d.alarm.now(), engine.Config{
 		FS: hooks.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[wire.Codec](hooks.Codec, wire.Direct{}), Out: output{d},
 		Wall: hooks.Wall, Steady: timer.Steady, Boot: timer.Boot(), Key: c.Key, NoCarriers: hooks.NoCarriers, BundleMeter: hooks.BundleMeter, OutboxLimit: c.OutboxLimit,
-		Asleep: c.Asleep || d.sleep.drowsy, Metered: c.Metered, WriteBehind: writeBehind, OnIntroducers: d.introducersChanged, OnTouched: d.owner.Touched,
+		Asleep: c.Asleep || d.sleep.drowsy, Metered: c.Metered, WriteBehind: writeBehind, OnIntroducers: d.introducersChanged, OnTouched: d.owner.Touched, OnTickets: d.tickets.changed,
 		Opened: d.alarm.now, Advertise: public, Reserve: reserve.New(hooks.FS), Journal: journaled, Synced: d.Settled, OnDemand: onDemand, Birth: birth, KeyBirth: keyBirth, Offload: d.offload, Gateway: c.Hooks.Gateway, Server: c.Keep != nil,
 	})
 	if err != nil {
@@ -138,6 +138,7 @@ func (d *Driver) open(dir string, c Config) (err error) {
 	if c.Keep != nil {
 		return c.Keep(hooks, birth)
 	}
+	d.loadTickets()
 	d.shutAtStart, d.reopening = map[wire.ChannelID]*sync.Mutex{}, true
 	for _, a := range d.Engine.SetAside() {
 		d.shutAtStart[a.Channel] = new(sync.Mutex)

@@ -29,6 +29,7 @@ func (d *Driver) Start() {
 	d.Workers.Go(d.runCommits)
 	d.Workers.Go(d.finder.run)
 	d.Workers.Go(d.runSleep)
+	d.Workers.Go(d.storeTickets)
 	d.Workers.Go(d.reopenChannels)
 	d.way.start()
 }

@@ -93,6 +93,8 @@ type Config struct {
 	Send func(to netip.AddrPort, packet []byte)
 	// Silent, unless nil, is told of each hello that is sent to a failing server. It must not call the endpoint.
 	Silent func(Server)
+	// OnTickets, unless nil, is called when the endpoint gets a resumption ticket, or shows one. It must not call the endpoint.
+	OnTickets func(shown bool)
 	// Lag, unless nil, returns how late the node reads its packets. So long a silence is not the server's.
 	Lag func() time.Duration
 	// Back, unless nil, takes the arguments of [Request.Back]. It must not run the function before it returns.

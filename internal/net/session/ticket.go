@@ -4,7 +4,6 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"io"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,21 +86,6 @@ func (k *TicketKeys) open(now mono.Time, entropy io.Reader, ticket []byte) (cont
 	plain = plain[copy(content.secret[:], plain):]
 	content.expiresAt = mono.Time(0).Add(time.Duration(binary.BigEndian.Uint32(plain)) * time.Second)
 	return content, now < content.expiresAt
-}
-
-// heldTicket is a ticket as its caller stores it.
-type heldTicket struct {
-	sealed []byte
-	secret secret
-}
-
-// maxHeldTickets bounds the servers for which a caller stores a ticket.
-const maxHeldTickets = 1024
-
-func (e *Endpoint) storeTicket(server wire.Key, sealed []byte, shared secret) {
-	if len(sealed) == ticketSize && len(e.tickets) < maxHeldTickets {
-		e.tickets[server] = heldTicket{slices.Clone(sealed), shared}
-	}
 }
 
 func newCipher(key [32]byte) cipher.AEAD {

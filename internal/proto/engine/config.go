@@ -66,6 +66,8 @@ type Config struct {
 	Advertise netip.AddrPort
 	// OnIntroducers, if set, is called when what the Directory describes may have changed, or a channel may have woken. It must not call the node.
 	OnIntroducers func()
+	// OnTickets, if set, is called when [Node.ExportTickets] is worth calling again: at once if urgent. It must not call the node.
+	OnTickets func(urgent bool)
 	// OnTouched, if set, is told of each channel that an input may have changed. It must not call the node.
 	OnTouched func(wire.ChannelID)
 	// Opened, if set, returns the time once a start has read the folder. The channels' waits then count from there.

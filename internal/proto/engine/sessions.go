@@ -44,8 +44,9 @@ func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
 			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag, Room: n.intake.Room,
-			Send: func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
-			Back: func(_ session.Effort, call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
+			OnTickets: n.ticketsChanged,
+			Send:      func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
+			Back:      func(_ session.Effort, call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
 		})
 		if n.config.Server {
 			n.endpoint.Tickets = new(session.TicketKeys)
@@ -55,6 +56,27 @@ func (n *Node) sessions() *session.Endpoint {
 		}
 	}
 	return n.endpoint
+}
+
+// ExportTickets is that of a [session.Endpoint].
+func (n *Node) ExportTickets(now mono.Time) []byte {
+	if n.endpoint == nil {
+		return nil
+	}
+	return n.endpoint.ExportTickets(now, n.config.Wall())
+}
+
+// ImportTickets is that of a [session.Endpoint].
+func (n *Node) ImportTickets(now mono.Time, stored []byte) {
+	if len(stored) > 0 {
+		n.sessions().ImportTickets(now, n.config.Wall(), stored)
+	}
+}
+
+func (n *Node) ticketsChanged(urgent bool) {
+	if n.config.OnTickets != nil {
+		n.config.OnTickets(urgent)
+	}
 }
 
 func (n *Node) sendBare(to netip.AddrPort, packet []byte) { n.config.Out.Packet(to, packet, nil) }
@@ -85,6 +107,7 @@ func (n *Node) hangUp(now mono.Time) {
 		n.lists.Cancel()
 		n.endpoint.HangUp(now)
 		n.endpoint.Dismiss()
+		n.ticketsChanged(true) // a sleeping app may be ended
 	}
 }
 
