@@ -217,3 +217,8 @@ It showed four things all the same.
 | Over half of a keeper's packets were short, even with no new message anywhere. Followers that had been turned away asked again without end, and [guides kept changing](guides-that-keep-changing.md). Keepers that had mirrored 6 channels mirrored 32 once the busy channel took their lines. | Nothing |
 
 No keeper stopped hearing its siblings.
+
+## The question for run 7
+
+Run 6's faults, and those that we traced in the whole's profiles, now have fixes that were tried only in the simulator. The budget pays for one whole and one more rehearsal.
+**Does the channel of 20,000 now drain within 180 s, and do the short packets stop?** The machines are those of run 6. Sleepers look every 100 s, so that they lack about as many bytes as the whole's.
