@@ -55,6 +55,7 @@ func TestMemberDialsItsRollAlthoughItHasLostItsNeighbours(t *testing.T) {
 }
 
 func TestTwoThatHaveBothMovedMeetAfterBothAreKilled(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noIntroducer: true, noLoss: true})
 	alice, bob := s.pair()
 	s.wait(time.Minute)
@@ -72,6 +73,7 @@ func TestTwoThatHaveBothMovedMeetAfterBothAreKilled(t *testing.T) {
 }
 
 func TestHistoryOverARelayedLinkComesAtTheRelaysPace(t *testing.T) {
+	t.Parallel()
 	for _, noLoss := range []bool{true, false} {
 		s := newStory(t, setting{noLoss: noLoss})
 		s.reaches = func(from, to int) bool { return from == s.introducer().index || to == s.introducer().index }

@@ -11,6 +11,7 @@ import (
 
 // Most packets of a busy channel are copies and summaries, which must cost no memory. A new bundle does.
 func TestPacketsThatBringNothingNewAllocateNothing(t *testing.T) {
+	// This is the only test here that is not parallel: the count of allocations covers the whole process.
 	s := newStory(t, setting{noLoss: true})
 	ann, _ := s.pair()
 	r := s.rogue()

@@ -58,7 +58,10 @@ func TestSeedsThatShowOpenBugsOfBriefSleepers(t *testing.T) {
 		91002800: "under a full quota, an author meets the others too briefly for a receipt",
 		57031368: "with some timing, a member from now marks messages late a second before the entry that warrants it",
 	} {
-		_, err := briefDrawing.Try(budgeted(t), seed)
-		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			_, err := briefDrawing.Try(budgeted(t), seed)
+			unmet.Bound(t, err == nil, "%s: %.200v", story, err)
+		})
 	}
 }

@@ -33,6 +33,7 @@ func busyChannel(t *testing.T) (*story, []*person) {
 }
 
 func TestLosingTheCarrierHardlyShows(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct{ strike, end func(*person) }{
 		"killed":     {(*person).kill, (*person).restart},
 		"power lost": {(*person).losePower, (*person).restart},

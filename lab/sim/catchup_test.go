@@ -118,6 +118,7 @@ func TestCatchUpResumesAfterAKill(t *testing.T) {
 }
 
 func TestPagingDuringACatchUpNeitherSkipsNorRepeats(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{downlinkMbit: 1}) // on which the other side takes a while to come
 	alice, bob := s.pair()
 	s.cut(bob)
@@ -184,6 +185,7 @@ func TestStartDoesNotGrowWithHistory(t *testing.T) {
 }
 
 func TestPileUpStaysBoundedLosesNothingAndDrainsInLinearTime(t *testing.T) {
+	t.Parallel()
 	// parkedLimit is the most of these short messages that fit the engine's bound on parked bytes.
 	const parkedLimit = 30_000
 	for _, pile := range []int{9000, 90_000} {

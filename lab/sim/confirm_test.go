@@ -24,6 +24,7 @@ func (s *story) holders(author *person, id wire.ID) (count int) {
 
 // This is the test that a quorum of one or two fails.
 func TestConfirmationTakesAQuorumOfThree(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(6)
 	alice := people[0]
@@ -65,6 +66,7 @@ func TestOneFullDiskDoesNotSilenceTheOthers(t *testing.T) {
 }
 
 func TestFewerConfirmOnlyAfterTheOthersHaveBeenDialled(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(8)
 	alice := people[0]
@@ -82,6 +84,7 @@ func TestFewerConfirmOnlyAfterTheOthersHaveBeenDialled(t *testing.T) {
 }
 
 func TestNewcomerIsNotConfirmedByItsOnlyLinkInALargerChannel(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noIntroducer: true})
 	people := s.gather(5)
 	alice := s.newcomer()
@@ -94,6 +97,7 @@ func TestNewcomerIsNotConfirmedByItsOnlyLinkInALargerChannel(t *testing.T) {
 }
 
 func TestTwoFoldersWithOneKeyConfirmEachOther(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	phone := s.join()
 	tablet := s.newcomer()
@@ -105,6 +109,7 @@ func TestTwoFoldersWithOneKeyConfirmEachOther(t *testing.T) {
 }
 
 func TestSendFailsUnlessTheLogHasWhatItAnswers(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	first := alice.say("first")
@@ -125,6 +130,7 @@ func TestSendFailsUnlessTheLogHasWhatItAnswers(t *testing.T) {
 }
 
 func TestReceiptOfAPhoneThatHasSinceBeenWipedDoesNotCount(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	people := s.gather(4)
 	alice, wiped := people[0], people[1]

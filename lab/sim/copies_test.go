@@ -54,8 +54,10 @@ func TestPlainCopyOfAnOldMembershipReplacesTheNamesThatItsFolderTookLater(t *tes
 
 // The copy learns what it is from Bob, who has the earlier of its two forgotten messages.
 func TestPlainCopyOfAnOldMembershipWaitsForASecondDeviceThatItKnows(t *testing.T) {
+	t.Parallel()
 	for _, old := range []bool{false, true} {
 		t.Run(fmt.Sprint("old ", old), func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			bob, phone, laptop := s.newcomer(), s.newcomer(), s.newcomer()
 			laptop.keySeed = phone.keySeed

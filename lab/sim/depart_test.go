@@ -78,6 +78,7 @@ func TestMemberThatStaysGetsTheMessagesOfThoseThatLeft(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s, ann, bob, cat := trioLessOne(t)
 			said := plot(s, ann, bob)
 			s.wait(5 * time.Minute)
@@ -146,6 +147,7 @@ func TestLeaveThatFailsLosesNoLaterMessage(t *testing.T) {
 }
 
 func TestLastOfManyHoldersThatLeaveWaitsForTheMemberThatIsAway(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{0, 5 * time.Second} {
 		s := newStory(t, setting{})
 		people := s.gather(6)
@@ -177,6 +179,7 @@ func TestHoldersThatLeaveWithNoLinkWaitForTheMemberThatIsAway(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			people := s.gather(5)
 			away, holders := people[0], people[1:]

@@ -19,6 +19,7 @@ func TestCopySeesItsOriginalWriteInABurstOrAStream(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"linked", "apart", "linked in a stream", "apart in a stream", "slow clock"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			laptop, bob, kim := s.trio()
 			switch way {
@@ -43,6 +44,7 @@ func TestCopySeesItsOriginalWriteInABurstOrAStream(t *testing.T) {
 }
 
 func TestCopyKnowsWhatItsOriginalWroteWhileItRecovered(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	phone := laptop.secondDevice(laptop.archive())
@@ -52,6 +54,7 @@ func TestCopyKnowsWhatItsOriginalWroteWhileItRecovered(t *testing.T) {
 }
 
 func TestPlainCopyThatRunsBesideItsOriginalLosesNoSend(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	phone := laptop.secondDevice(laptop.backUp())
@@ -63,6 +66,7 @@ func TestPlainCopyThatRunsBesideItsOriginalLosesNoSend(t *testing.T) {
 
 // The phone was set up, and wrote, while the laptop was off.
 func TestOriginalThatMeetsItsCopyLateLosesNoSend(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	backup := laptop.archive()
@@ -80,6 +84,7 @@ func TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"rejoin before the backup", "rejoin", "restore", "another trial"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			laptop, bob := s.pair()
 			phone := laptop.secondDevice(laptop.archive()).recovers(2 * time.Minute)
@@ -116,6 +121,7 @@ func TestCopiesThatHaveMetKeepTheirKeysApartUnderNewMarks(t *testing.T) {
 
 // The backup knows nothing of the phone.
 func TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	backup := laptop.archive()
@@ -129,6 +135,7 @@ func TestOriginalThatIsRestoredFromBeforeItsCopyLosesNoSend(t *testing.T) {
 }
 
 func TestDeviceFromBeforeAJoinSeesTheOtherWriteInABurst(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	bob, laptop, phone := s.join(), s.newcomer(), s.newcomer()
 	backup, _ := laptop.beforeJoin()
@@ -144,6 +151,7 @@ func TestDeviceFromBeforeAJoinSeesTheOtherWriteInABurst(t *testing.T) {
 }
 
 func TestCopiesThatHaveOnlySeenEachOtherWriteLoseNoSendUnderANewMark(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	s.keepApart(laptop.index, len(s.people))
@@ -162,6 +170,7 @@ func TestCopiesThatHaveOnlySeenEachOtherWriteLoseNoSendUnderANewMark(t *testing.
 }
 
 func TestSecondDeviceThatWritesSpoilsNoRetry(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	phone, bob := s.pair()
 	laptop := s.newcomer()
@@ -187,6 +196,7 @@ func TestCopyThatMeetsAnotherEarlyInItsRecoveryLosesNoSend(t *testing.T) {
 	t.Parallel()
 	for _, other := range []string{"its original", "another copy"} {
 		t.Run(other, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			laptop, bob := s.pair()
 			backup := laptop.archive()
@@ -217,6 +227,7 @@ func TestCopyThatMeetsItsOriginalBrieflyLosesNoSend(t *testing.T) {
 	t.Parallel()
 	for _, meeting := range []time.Duration{2 * time.Second, 15 * time.Second} {
 		t.Run(meeting.String(), func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			laptop, bob, kim := s.trio()
 			backup := laptop.archive()
@@ -261,6 +272,7 @@ func TestDevicesMadeFromOneFolderLoseNoSendThatIsAlike(t *testing.T) {
 
 // The laptop goes on. The phone is set up from its backup only after it has written.
 func TestDeviceThatIsRestoredLaterTakesNoOtherDevicesMessageForItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	bob, laptop, phone := s.join(), s.newcomer(), s.newcomer()
 	backup, _ := laptop.beforeJoin()
@@ -277,6 +289,7 @@ func TestDeviceThatIsRestoredLaterTakesNoOtherDevicesMessageForItsOwn(t *testing
 }
 
 func TestCopyThatRunsBesideItsOriginalHasKeysOfItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	phone := laptop.secondDevice(laptop.archive())
@@ -298,6 +311,7 @@ func TestCopyThatRunsBesideItsOriginalHasKeysOfItsOwn(t *testing.T) {
 
 // The original has seen the copy, but has never seen it write.
 func TestOriginalThatHasMetItsCopyLosesNoSendThatIsAlike(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	phone := laptop.secondDevice(laptop.archive())
@@ -316,6 +330,7 @@ func TestSecondDeviceThatJoinedByInviteSpoilsNoRetry(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"restore", "rejoin"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			phone, bob := s.pair()
 			laptop := s.newcomer()
@@ -342,6 +357,7 @@ func TestSecondDeviceThatJoinedByInviteSpoilsNoRetry(t *testing.T) {
 
 // An absent member holds the phone's first comparison up.
 func TestCopyThatMeetsItsOriginalOnlyBeforeItHasCompared(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob, kim := s.trio()
 	kim.kill()
@@ -359,6 +375,7 @@ func TestCopyThatMeetsItsOriginalOnlyBeforeItHasCompared(t *testing.T) {
 
 // Only NewDevice tells the phone that it has not replaced the laptop.
 func TestCopyThatNeverRunsBesideItsOriginal(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	laptop, bob := s.pair()
 	backup, phone := laptop.archive(), s.newcomer()

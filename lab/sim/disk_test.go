@@ -16,6 +16,7 @@ import (
 )
 
 func TestFullOutboxRefusesSendsAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	const limit = 20
 	s := newStory(t, setting{outboxLimit: limit})
 	alice, bob, _ := s.trio()
@@ -37,6 +38,7 @@ func TestFullOutboxRefusesSendsAndLosesNothing(t *testing.T) {
 }
 
 func TestFullDiskRefusesSendsAndTheNodeRecoversUnaided(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	before := alice.say("before")
@@ -55,6 +57,7 @@ func TestFullDiskRefusesSendsAndTheNodeRecoversUnaided(t *testing.T) {
 }
 
 func TestFailedSyncFailsTheSendAndTheNodeRecoversUnaided(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	s.cut(alice)
@@ -83,6 +86,7 @@ func TestFailedSyncFailsTheSendAndTheNodeRecoversUnaided(t *testing.T) {
 }
 
 func TestDamagedRecordIsFetchedAgainAndNeverDeliveredWrong(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(40) {
 		s := newStory(t, setting{seed: seed})
 		alice, bob := s.pair()
@@ -107,6 +111,7 @@ func TestDamagedRecordIsFetchedAgainAndNeverDeliveredWrong(t *testing.T) {
 }
 
 func TestRestoredDiskForksNothing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	alice.say("before the backup")
@@ -132,6 +137,7 @@ func TestRestoredDiskForksNothing(t *testing.T) {
 }
 
 func TestFolderKnowsItsLostKeysOnceItHasTheirMessages(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{true, false} {
 		s := newStory(t, setting{})
 		alice, bob, _ := s.trio()
@@ -166,6 +172,7 @@ func TestFolderKnowsItsLostKeysOnceItHasTheirMessages(t *testing.T) {
 }
 
 func TestWipedPhoneGetsItsOwnMessagesBack(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	old := alice.say("hello")
@@ -186,6 +193,7 @@ func expectStale(s *story, p *person, position store.Position) {
 }
 
 func TestTwoCopiesOfOneDiskBothGetThrough(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, _ := s.trio()
 	s.cut(alice)
@@ -207,6 +215,7 @@ func TestTwoCopiesOfOneDiskBothGetThrough(t *testing.T) {
 }
 
 func TestMessageThatCitesIntoADamagedBundleIsReleasedOnceThatIsMended(t *testing.T) {
+	t.Parallel()
 	channel := storySecret.Channel()
 	inner := wire.NewSolo(channel, historian, wire.Nonce{}, nil, []byte("carried"))
 	packed := wire.NewPacked(channel, historian, nil, []*wire.Message{&inner.Messages[0]})
@@ -267,6 +276,7 @@ func TestLostOrCutSegmentIsFetchedAgain(t *testing.T) {
 }
 
 func TestSavedMessageOutlivesAFailedSyncOfItsAuthorsLog(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	s.cut(alice)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestTheSuitesSeedsDrawEveryFeature(t *testing.T) {
+	t.Parallel()
 	const least = 5 // seeds
 	draws := map[string][]bool{}
 	for seed := int64(1); seed <= suiteSeeds; seed++ {
@@ -41,6 +42,7 @@ func TestTheSuitesSeedsDrawEveryFeature(t *testing.T) {
 }
 
 func TestPacketLostOnTheUplinkOpensNoNATMapping(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []float64{0, 1} {
 		w := newStory(t, setting{}).world
 		h, to := w.hosts[0], w.hosts[1].socketAddr()

@@ -102,6 +102,7 @@ func TestFaultAimedAtTheCrewHitsTheCarrierAndItsStandbys(t *testing.T) {
 // Members keep about a second of a busy channel. Its carrier is cut off once it has packed the message of an author that lags,
 // and then writes. The others get the author's message through the next carrier, and forget even the IDs of that time.
 func TestCarrierThatWasCutOffIsHeardAtOnceByMembersWithShortMemories(t *testing.T) {
+	t.Parallel()
 	for name, plot := range map[string]struct {
 		lag time.Duration
 		// meetsOne has it link to one member only. That one's receipt lets it trim what the others have yet to look at.

@@ -84,6 +84,7 @@ func (a arrears) wake(t *testing.T, seed int64) (took time.Duration, cost float6
 
 // One channel costs 1.6 times its payloads, with headers.
 func TestCatchUpsInManyChannelsShareASlowLine(t *testing.T) {
+	t.Parallel()
 	for _, holders := range []int{1, 10, 100} {
 		t.Run(fmt.Sprint(holders, " holders"), func(t *testing.T) {
 			t.Parallel()
@@ -154,6 +155,7 @@ func fromOneHolder(t *testing.T, seed int64, trip time.Duration) time.Duration {
 
 // The phone's checks of signatures take 5.4 s of that. The stream grows by as much in ten minutes.
 func TestLongCatchUpFromOneHolderThroughLoss(t *testing.T) {
+	t.Parallel()
 	for trip, limit := range map[time.Duration]time.Duration{90 * time.Millisecond: 15 * time.Second, 600 * time.Millisecond: time.Minute} {
 		t.Run(trip.String(), func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 // Long delays make long windows, so the finding of a start, a backup and the rollback to it often fall into one.
 // The backup is made before the finding or after it, by its age.
 func TestRollbackAsAMemberFindsItsStart(t *testing.T) {
+	t.Parallel()
 	for _, age := range []string{"1ms", "60ms"} {
 		t.Run(age, func(t *testing.T) {
 			t.Parallel()
@@ -40,6 +41,7 @@ func TestRollbackAsAMemberFindsItsStart(t *testing.T) {
 }
 
 func TestSeedsWithARollbackAsAMemberFindsItsStart(t *testing.T) {
+	t.Parallel()
 	t.Run("open", func(t *testing.T) { trySeed(t, Drawing{Size: 1, MockCiphers: true}, 86000649) })
 	t.Run("owned", func(t *testing.T) { trySeed(t, Drawing{Size: 1, Owned: true, MockCiphers: true}, 64975) })
 }

@@ -18,6 +18,7 @@ import (
 
 // Bundle 10 is missing, and holds messages 0 and 1. Messages 2 and 3 cite those, and 4 cites the bundle.
 func TestMessageWaitsForADepInsideAMissingBundle(t *testing.T) {
+	t.Parallel()
 	id := func(n uint64) wire.ID { return wire.ID{Height: n + 1} }
 	l := &lineage{kin: map[wire.ID]*kin{}, bySeq: make([]wire.ID, 5)}
 	for seq, follows := range [][]wire.ID{nil, nil, {id(0)}, {id(1)}, {id(10)}} {
@@ -58,6 +59,7 @@ func advance(t *testing.T, r *run, until mono.Time) {
 
 // Otherwise a later report would not waive that history, and it would count among the trimmed entries.
 func TestEntriesTrimmedUnreadDoNotSettleHistoryFromBeforeAWipe(t *testing.T) {
+	t.Parallel()
 	r := twoPhones(t, `faults = [{ kind = "wipe", at = "5s", for = "2s", count = 1 }]`)
 	wipe := r.schedule.Hits[0]
 	advance(t, r, wipe.End)
@@ -76,6 +78,7 @@ type deafApp struct{ *member }
 func (a deafApp) next() mono.Time { return mono.Never }
 
 func TestReceiptIsTrueThoughItsDiskIsLostBeforeItArrives(t *testing.T) {
+	t.Parallel()
 	r := twoPhones(t, "")
 	author, holder := r.members[0], r.members[1]
 	holder.app = deafApp{holder}
@@ -97,6 +100,7 @@ func TestReceiptIsTrueThoughItsDiskIsLostBeforeItArrives(t *testing.T) {
 
 // A kill hid the news of the confirmation, and at the start the node could not tell the message's state.
 func TestAppAsksAgainAboutASendThatItsStartDidNotList(t *testing.T) {
+	t.Parallel()
 	r := twoPhones(t, "")
 	author := r.members[0]
 	for len(author.unacked) == 0 || !author.unacked[0].returned {
@@ -114,6 +118,7 @@ func TestAppAsksAgainAboutASendThatItsStartDidNotList(t *testing.T) {
 }
 
 func TestRunComesToRestThoughSomePhoneAlwaysWrites(t *testing.T) {
+	t.Parallel()
 	r := twoPhones(t, "")
 	advance(t, r, r.scenario.End().Add(10*time.Second))
 	m := r.members[0]
@@ -131,6 +136,7 @@ func TestRunComesToRestThoughSomePhoneAlwaysWrites(t *testing.T) {
 
 // Two of four neighbours cannot get a message, so it is confirmed without them, and would be kept for them.
 func TestMessageThatIsKeptForASlowNeighbourStillExpires(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	s.invite.RetainAge = 2 * time.Second
 	people := s.gather(5)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAllWhoLeftInTurnWriteAgainOnceAllAreBack(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob, cat := s.trio()
 	people := []*person{ann, bob, cat}
@@ -39,6 +40,7 @@ func TestMemberThatJoinsAgainWaitsForAnAbsentHolderOfAHeadThatLooksGone(t *testi
 	t.Parallel()
 	for _, way := range []string{"it has expired here", "the neighbour is from now", "she was once the last to leave"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			kim, ann := s.join(), s.newcomer()
 			if way == "it has expired here" {
@@ -218,6 +220,7 @@ func TestCarrierThatLeavesAndJoinsAgainWaitsForNoBundleOfItsOwn(t *testing.T) {
 	t.Parallel()
 	for seed := int64(108); seed < 120; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{seed: seed})
 			people := s.gather(4)
 			s.chatter(100, people...)

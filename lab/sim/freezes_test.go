@@ -12,6 +12,7 @@ import (
 
 // One of a pair sends 1.3 Mbit/s over 2, and either is frozen for 0.1 to 0.8 s about every second.
 func TestShortFreezesDoNotStopAPairsStream(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -36,6 +36,7 @@ func (s *story) joinFromNow() *person {
 }
 
 func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _, away := s.trio()
 	s.cut(away)
@@ -61,6 +62,7 @@ func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.
 
 // A start leaves out the newest bundle, and that may hold several messages.
 func TestMemberThatJoinsFromNowJustAfterABurstGetsOnlyItsEnd(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _, away := s.trio()
 	s.cut(away)
@@ -80,6 +82,7 @@ func TestMemberThatJoinsFromNowJustAfterABurstGetsOnlyItsEnd(t *testing.T) {
 }
 
 func TestMemberThatJoinsFromNowGetsWhatANewcomerToALongHistoryWrites(t *testing.T) {
+	t.Parallel()
 	for _, present := range []bool{true, false} {
 		s := newStory(t, setting{})
 		alice := s.newcomer()
@@ -107,6 +110,7 @@ func TestMemberThatJoinsFromNowGetsWhatANewcomerToALongHistoryWrites(t *testing.
 }
 
 func TestMemberThatJoinsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice := s.newcomer()
 	alice.restore(deepHistory())
@@ -125,6 +129,7 @@ func TestMemberThatJoinsFromNowKeepsItsOwnMessagesInOrder(t *testing.T) {
 }
 
 func TestMemberThatJoinsABusyChannelFromNowGetsAllThatFollows(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{phones: 16})
 	people := s.gather(12)
 	s.chatter(busyRate, people...)
@@ -142,6 +147,7 @@ func TestMemberThatJoinsABusyChannelFromNowGetsAllThatFollows(t *testing.T) {
 }
 
 func TestHistoryReachesANewcomerThroughAMemberThatSkippedIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noIntroducer: true})
 	alice := s.newcomer()
 	alice.restore(deepHistory())
@@ -156,6 +162,7 @@ func TestHistoryReachesANewcomerThroughAMemberThatSkippedIt(t *testing.T) {
 
 // The author dies before it can learn that it is an older copy, so only its last message is named to the newcomer.
 func TestMemberThatJoinedFromNowGetsTheWholeRunOfARestoredAuthor(t *testing.T) {
+	t.Parallel()
 	for trial := range int64(8) {
 		s, wrongClock := newStory(t, setting{seed: trial % 4}), trial < 4
 		alice, keeper := s.pair()
@@ -184,6 +191,7 @@ func TestMemberThatJoinedFromNowGetsTheWholeRunOfARestoredAuthor(t *testing.T) {
 
 // No head names the run: only its last message is cited, by another author, who may be behind too.
 func TestMemberThatJoinedFromNowGetsARestoredAuthorsRunThatAnotherAnswers(t *testing.T) {
+	t.Parallel()
 	for trial := range int64(4) {
 		s, behind := newStory(t, setting{seed: trial}), trial%2 == 0
 		alice, keeper := s.pair()
@@ -210,6 +218,7 @@ func TestMemberThatJoinedFromNowGetsARestoredAuthorsRunThatAnotherAnswers(t *tes
 }
 
 func TestMemberThatLosesTheRecordOfItsStartDoesNotStartAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice := s.join()
 	alice.say("old news")
@@ -225,6 +234,7 @@ func TestMemberThatLosesTheRecordOfItsStartDoesNotStartAgain(t *testing.T) {
 
 // The newcomer's start must list the last IDs although its source keeps only a few messages.
 func TestCiteFromJustBeforeAStartBringsNoHistoryWhereMembersTrim(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	keeper := s.join()
 	s.invite.RetainBytes = storageCap
@@ -248,6 +258,7 @@ func TestCiteFromJustBeforeAStartBringsNoHistoryWhereMembersTrim(t *testing.T) {
 
 // The neighbour from which Bob starts has only the second copy's messages, which are as high as the first's, and later.
 func TestMemberThatJoinedFromNowGetsWhatAnEarlierCopyWrote(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, keeper, away := s.trio()
 	backup := alice.backUp()

@@ -33,6 +33,7 @@ func TestEveryAutomaticGapIsRefilled(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			ann, dan := s.pair()
 			s.wait(time.Minute)

@@ -27,6 +27,7 @@ func TestPhoneThatIsNeverOnlineForLongPassesAGap(t *testing.T) {
 		"it sleeps": {sleeps: true}, "it is killed": {}, "it is killed, and the others trim on": {trimming: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			phone, alice := outlasted(s)
 			phone.restart()
@@ -65,6 +66,7 @@ func lateCount(p *person) (count int) {
 }
 
 func TestNewcomersFirstMessageIsNotMarkedLateAfterAnOldCite(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	keeper, away := s.pair()
 	for range 20 {
@@ -92,6 +94,7 @@ func TestNewcomersFirstMessageIsNotMarkedLateAfterAnOldCite(t *testing.T) {
 
 // Neither newcomer can know that there is history, until the member that has trimmed it is back.
 func TestMemberThatJoinedFromNowAmongNewcomersIsNotBlockedByOldHistory(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainAge = 3 * time.Second
 	alice, bob := s.pair()
@@ -130,6 +133,7 @@ func TestMessageThatWaitsForTheCarrierIsNotMissing(t *testing.T) {
 
 // Each newcomer starts from the one before, whose log is empty.
 func TestStartIsPassedOnByAMemberThatHasNoMessage(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainAge = 3 * time.Second
 	alice, bob := s.pair()
@@ -150,6 +154,7 @@ func TestStartIsPassedOnByAMemberThatHasNoMessage(t *testing.T) {
 }
 
 func TestOneAppsGivingUpIsNoConsentForAnother(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	alice, bob := s.pair()
 	s.invite.RetainBytes = storageCap
@@ -164,6 +169,7 @@ func TestOneAppsGivingUpIsNoConsentForAnother(t *testing.T) {
 
 // Nothing in the log of the newcomer's only neighbour cites the history.
 func TestNewcomerLearnsOfHistoryFromAMemberThatSkippedItAll(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainAge = 3 * time.Second
 	alice, bob := s.pair()

@@ -49,6 +49,7 @@ func outlast(s *story) (late, archive *person, last wire.ID) {
 }
 
 func TestNeighboursThatHaveTrimmedMakeNobodyElseGiveUp(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	late, archive, _ := outlast(s)
 	s.throughout(3*searchTime, "nothing is delivered past the gap", func() bool { return len(late.log) == 0 && late.status().Floor == 0 })
@@ -69,6 +70,7 @@ func TestMemberThatWritesAtAGapUnderLoadReportsItOnTime(t *testing.T) {
 }
 
 func TestWhatIsGivenUpIsReportedForGoodAndNotFetchedAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	late, _, last := outlast(s)
 	s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
@@ -86,6 +88,7 @@ func TestWhatIsGivenUpIsReportedForGoodAndNotFetchedAgain(t *testing.T) {
 }
 
 func TestGivingUpALostQuestionDeliversItsFollowUpAndLaterItselfMarked(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(4)
 	alice, others := people[0], people[1:]
@@ -110,6 +113,7 @@ func TestGivingUpALostQuestionDeliversItsFollowUpAndLaterItselfMarked(t *testing
 }
 
 func TestNewestMessageThatEverybodyHasTrimmedIsReported(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	late := s.join()
 	s.invite.RetainAge = time.Hour
@@ -126,6 +130,7 @@ func TestNewestMessageThatEverybodyHasTrimmedIsReported(t *testing.T) {
 }
 
 func TestLiarMakesAMemberWithRetentionNeitherDeafNorMute(t *testing.T) {
+	t.Parallel()
 	for _, height := range []uint64{5000, towering, wire.MaxHeight - 1} {
 		s := newStory(t, setting{})
 		keepers := s.gather(4)
@@ -153,6 +158,7 @@ func TestLiarMakesAMemberWithRetentionNeitherDeafNorMute(t *testing.T) {
 }
 
 func TestMessagesWithOnePrefixReachANewcomer(t *testing.T) {
+	t.Parallel()
 	// These payloads give messages of format 1 whose hashes share their first 64 bits.
 	write := func(payload uint64) *wire.Bundle {
 		key, channel := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), storySecret.Channel()
@@ -179,6 +185,7 @@ func TestMessagesWithOnePrefixReachANewcomer(t *testing.T) {
 }
 
 func TestGivingUpOutlastsAPowerLoss(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	late, _, last := outlast(s)
 	s.within(searchTime, "something is missing", func() bool { return len(late.status().Missing) > 0 })
@@ -190,6 +197,7 @@ func TestGivingUpOutlastsAPowerLoss(t *testing.T) {
 }
 
 func TestTwoNewcomersThatMeetFirstStillStartAtTheOldestHistory(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap
 	alice, bob := s.pair()
@@ -204,6 +212,7 @@ func TestTwoNewcomersThatMeetFirstStillStartAtTheOldestHistory(t *testing.T) {
 }
 
 func TestGapIsReportedWhileTheMemberBehindItKeepsWriting(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	late, _, _ := outlast(s)
 	s.chatter(2, late)

@@ -13,6 +13,7 @@ import (
 const healTime = 10 * time.Minute
 
 func TestBothSidesOfAPartitionGetEachOthersMessages(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(10)
 	s.cut(people[:5]...)
@@ -30,6 +31,7 @@ func TestBothSidesOfAPartitionGetEachOthersMessages(t *testing.T) {
 }
 
 func TestPartitionLongerThanEveryTimeoutHealsWithNoNewMessage(t *testing.T) {
+	t.Parallel()
 	for _, noIntroducer := range []bool{false, true} {
 		t.Run(fmt.Sprint("noIntroducer=", noIntroducer), func(t *testing.T) {
 			t.Parallel()
@@ -70,6 +72,7 @@ func TestPartitionHealsThoughEveryoneRestartedDuringIt(t *testing.T) {
 }
 
 func TestEveryoneRestartsWithoutIntroducers(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(12)
 	s.introducer().halt()
@@ -89,6 +92,7 @@ func TestEveryoneRestartsWithoutIntroducers(t *testing.T) {
 }
 
 func TestTrafficResumesAfterEachOfTwentyRestarts(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, _ := s.trio()
 	for range 20 {
@@ -101,6 +105,7 @@ func TestTrafficResumesAfterEachOfTwentyRestarts(t *testing.T) {
 }
 
 func TestTwoMembersThatDialEachOtherAtOnceAlwaysTalk(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(100) {
 		s := newStory(t, setting{seed: seed, noIntroducer: true})
 		alice, bob := s.newcomer(), s.newcomer()
@@ -116,6 +121,7 @@ func TestTwoMembersThatDialEachOtherAtOnceAlwaysTalk(t *testing.T) {
 }
 
 func TestMemberThatChangesAddressMidStreamLosesNothing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(6)
 	s.chatter(30, people...)
@@ -153,6 +159,7 @@ func TestLateBranchDoesNotHoldUpTheStream(t *testing.T) {
 }
 
 func TestMembersThatComeBackWithEmptyDisksAreFoundByTheirOldNeighbours(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noIntroducer: true})
 	people := s.gather(10)
 	old := people[9].say("before")

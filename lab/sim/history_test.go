@@ -45,6 +45,7 @@ func loseOne(s *story, alice *person, others []*person) (question, followUp wire
 // Members that keep everything have once called GiveUp. Later an unrelated message is late, since its author is in
 // a tunnel for 20 s. In the control nobody has ever called GiveUp.
 func TestOneGiveUpIsNoConsentToTheNext(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, gaveUp bool) {
 		s := newStory(t, setting{})
 		people := s.gather(6)
@@ -86,6 +87,7 @@ func TestOneGiveUpIsNoConsentToTheNext(t *testing.T) {
 
 // Summaries name only delivered heads, and the one neighbour that has the message still waits at the gap.
 func TestMemberThatGivesUpGetsWhatItsNeighbourHasParked(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(4)
 	alice, bob, carol := people[0], people[1], people[2]
@@ -103,6 +105,7 @@ func TestMemberThatGivesUpGetsWhatItsNeighbourHasParked(t *testing.T) {
 
 // Two members that keep everything wait for history that all others have trimmed. In the control they have called GiveUp.
 func TestMessageOfAMemberThatIsBehindIsDeliveredOrReported(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, waiting bool) {
 		s := newStory(t, setting{})
 		carol, dave := s.pair()
@@ -168,6 +171,7 @@ func claimTrimmed(r *rogue, height uint64) {
 
 // One member's false word, for a minute, in a channel of one server and three phones with a limit.
 func TestOneFalseCutDoesNotSplitTheChannelForGood(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, lies bool) {
 		s := newStory(t, setting{})
 		server := s.join()
@@ -194,6 +198,7 @@ func TestOneFalseCutDoesNotSplitTheChannelForGood(t *testing.T) {
 
 // A member that keeps everything joins four others that do, while one member lies for a minute.
 func TestOneFalseCutDoesNotDeafenANewcomer(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, lies bool) {
 		s := newStory(t, setting{})
 		people := s.gather(4)
@@ -213,6 +218,7 @@ func TestOneFalseCutDoesNotDeafenANewcomer(t *testing.T) {
 
 // A member cites 256 low IDs that do not exist, and leaves. Later a phone is away for longer than all keep history.
 func TestOldMissingIDsDoNotHideANewGap(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, cites bool) {
 		s := newStory(t, setting{})
 		s.invite.RetainBytes = storageCap
@@ -240,6 +246,7 @@ func TestOldMissingIDsDoNotHideANewGap(t *testing.T) {
 
 // A member that joined from now is sent old messages again. Nobody needs to sign anything.
 func TestOldMessagesDoNotHideANewcomersFirst(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, replays bool) {
 		s := newStory(t, setting{noLoss: true})
 		alice := s.newcomer()
@@ -277,6 +284,7 @@ func TestOldMessagesDoNotHideANewcomersFirst(t *testing.T) {
 
 // One neighbour answers every search as a member does that has no room to join it.
 func TestOneNeighbourCannotKeepASearchFromEnding(t *testing.T) {
+	t.Parallel()
 	controlAndCase(t, func(t *testing.T, answers bool) {
 		s := newStory(t, setting{})
 		people := s.gather(4)

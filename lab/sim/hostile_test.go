@@ -181,6 +181,7 @@ func besiege(t *testing.T, rate float64, misdeed func(*story, *rogue)) (*story, 
 }
 
 func TestRogueCannotBreakOrderOrStopTheChannel(t *testing.T) {
+	t.Parallel()
 	for name, misdeed := range misdeeds {
 		t.Run("quiet/"+name, func(t *testing.T) { besiege(t, 4, misdeed) })
 		t.Run("busy/"+name, func(t *testing.T) { besiege(t, busyRate, misdeed) })
@@ -188,6 +189,7 @@ func TestRogueCannotBreakOrderOrStopTheChannel(t *testing.T) {
 }
 
 func TestRogueCannotTalkAMemberOutOfTheFuture(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(5)
 	people[0].say("before")

@@ -77,6 +77,7 @@ func TestJournalGivesBackWhatAPowerLossTook(t *testing.T) {
 }
 
 func TestLostJournalStartsARecovery(t *testing.T) {
+	t.Parallel()
 	t.Run("the zone in use", func(t *testing.T) { loseJournal(t, "journal.1") })
 	t.Run("all at the top of the folder", func(t *testing.T) { loseJournal(t, "journal") })
 }

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAKeeperIsLimitedByItsEngineAndByItsCores(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	for name, c := range map[string]struct{ engine, beside, want time.Duration }{
 		"the engine does one thing at a time":  {ms, 0, 100 * ms},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 
 	"kestrel.example/skein/lab/scenario"
@@ -27,6 +28,7 @@ func TestAFollowerGetsTheJoinsOfThoseWhoHaveNotWritten(t *testing.T) {
 }
 
 func TestKeepersEndTheWakesOfSleepersThroughAKillAndAWipe(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Parse([]byte(`duration = "2m"
 		participants = 30
 		keepers = 3
@@ -58,9 +60,12 @@ func TestSeedsThatFoundBugsOfKeepers(t *testing.T) {
 		45170665: "only keepers have a backlog as the run ends",
 		400122:   "there is no introducer, and every keeper that the pass names is replaced",
 	} {
-		if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
-			t.Errorf("%s: %.300v", story, err)
-		}
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			if _, err := (Drawing{Size: 1, MockCiphers: true, Keepers: true}).Try(budgeted(t), seed); err != nil {
+				t.Errorf("%s: %.300v", story, err)
+			}
+		})
 	}
 }
 
@@ -76,8 +81,11 @@ func TestSeedsThatFoundBugsOfKeepersInOwnedChannels(t *testing.T) {
 		702028: "only a fleet whose Grant is void has some messages",
 		40146:  "a keeper is replaced once the fleet's Grant is void",
 	} {
-		if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {
-			t.Errorf("%s: %.300v", story, err)
-		}
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			if _, err := (Drawing{Size: 1, MockCiphers: true, Owned: true, Keepers: true, Attached: true}).Try(budgeted(t), seed); err != nil {
+				t.Errorf("%s: %.300v", story, err)
+			}
+		})
 	}
 }

@@ -20,6 +20,7 @@ func TestKeysOutlastLeavingAlthoughTheirMessagesDoNotComeBack(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"from now", "from a backup", "all left"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			ann, bob := s.pair()
 			sent, keys := map[string]wire.ID{}, []string{"first", "second"}
@@ -54,6 +55,7 @@ func TestKeysOutlastLeavingAlthoughTheirMessagesDoNotComeBack(t *testing.T) {
 }
 
 func TestRetryOfAMessageThatWasDiscardedUnsentIsSent(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	s.cut(ann)
@@ -90,6 +92,7 @@ func TestKeysOutlastDamageToWhatALeaverKeeps(t *testing.T) {
 
 // The app joins a channel that is set aside, and its settings fail to be read just then.
 func TestJoinThatCannotReadTheSettingsKeepsTheFoldersStamps(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	s.wait(time.Minute)
@@ -119,6 +122,7 @@ func TestJoinThatCannotReadTheSettingsKeepsTheFoldersStamps(t *testing.T) {
 }
 
 func TestRestoredFolderSavesASendInANewChannelWithNobodyInReach(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann := s.newcomer()
 	backup, _ := ann.beforeJoin()
@@ -128,6 +132,7 @@ func TestRestoredFolderSavesASendInANewChannelWithNobodyInReach(t *testing.T) {
 }
 
 func TestKeysThatARestoreHadLostOutlastLeaving(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	backup := ann.archive()

@@ -26,6 +26,7 @@ func lostQuestion(s *story, after time.Duration) (question, lunch wire.ID, other
 }
 
 func TestWhatFollowsAGiveUpWaitsVisiblyWhereNoTimeIsSet(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	question, lunch, others := lostQuestion(s, 0)
 	s.wait(5 * time.Second)
@@ -38,6 +39,7 @@ func TestWhatFollowsAGiveUpWaitsVisiblyWhereNoTimeIsSet(t *testing.T) {
 }
 
 func TestWhatHasBeenMissingForTheSetTimeIsGivenUp(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{30 * time.Second, time.Hour} {
 		s := newStory(t, setting{})
 		question, lunch, others := lostQuestion(s, after)
@@ -55,6 +57,7 @@ func TestWhatHasBeenMissingForTheSetTimeIsGivenUp(t *testing.T) {
 }
 
 func TestTheSetTimeRunsOnBetweenShortRuns(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		s := newStory(t, setting{})
 		question, lunch, others := lostQuestion(s, 5*time.Hour)
@@ -77,6 +80,7 @@ func TestTheSetTimeRunsOnBetweenShortRuns(t *testing.T) {
 }
 
 func TestAnOverdueMessageIsLookedForOnceMore(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	question, lunch, others := lostQuestion(s, time.Hour)
 	phone := others[0]
@@ -94,6 +98,7 @@ func TestAnOverdueMessageIsLookedForOnceMore(t *testing.T) {
 }
 
 func TestTheTimeCanBeSetWhileAMessageIsMissing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	_, lunch, others := lostQuestion(s, 0)
 	s.wait(time.Hour)

@@ -124,6 +124,7 @@ func waitsAloneForItsQuestion(t *testing.T, losesPower bool) bool {
 
 // But for the note of the heads, the disk then looks as if the question's commit had never ended.
 func TestAnswerAloneAfterAPowerLossAndDamageToItsQuestion(t *testing.T) {
+	t.Parallel()
 	if !waitsAloneForItsQuestion(t, false) {
 		t.Error("after a kill, her answer does not wait for the question")
 	}

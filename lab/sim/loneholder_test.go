@@ -12,6 +12,7 @@ func TestSyncFindsTheOnlyRunningHolderAmongManyThatWereCutOff(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{phones: 120, seed: seed})
 			people := s.gather(120)
 			phone, stale, holder := people[0], people[1], people[2]

@@ -15,6 +15,7 @@ import (
 )
 
 func TestMemberThatWasAwayGetsEverythingOnceAndInOrder(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	carol.kill()
@@ -30,6 +31,7 @@ func TestMemberThatWasAwayGetsEverythingOnceAndInOrder(t *testing.T) {
 }
 
 func TestMessageStaysSavedUntilAnotherMemberHasIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	s.cut(alice) // Wi-Fi with no internet: nothing tells her
@@ -47,6 +49,7 @@ func TestMessageStaysSavedUntilAnotherMemberHasIt(t *testing.T) {
 }
 
 func TestLostLastMessageArrivesThoughNothingFollowsIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(8)
 	alice, bob := people[0], people[7]
@@ -59,6 +62,7 @@ func TestLostLastMessageArrivesThoughNothingFollowsIt(t *testing.T) {
 }
 
 func TestLastMessageArrivesAfterAnOutageThatHidItWholly(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{time.Second, 20 * time.Second, 5 * time.Minute} {
 		s := newStory(t, setting{})
 		people := s.gather(8)
@@ -73,6 +77,7 @@ func TestLastMessageArrivesAfterAnOutageThatHidItWholly(t *testing.T) {
 }
 
 func TestAppThatStopsReadingLosesNothingAndSlowsNobody(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(5)
 	slow, others := people[0], people[1:]
@@ -91,6 +96,7 @@ func TestAppThatStopsReadingLosesNothingAndSlowsNobody(t *testing.T) {
 }
 
 func TestLiveStreamAndHistoryAgreeAfterALossyRun(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(6)
 	s.chatter(40, people...)
@@ -111,6 +117,7 @@ func TestLiveStreamAndHistoryAgreeAfterALossyRun(t *testing.T) {
 }
 
 func TestAuthorAndReaderWhoAreNeverUpTogetherAreServedByAThird(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, mailbox := s.trio()
 	bob.kill()
@@ -131,6 +138,7 @@ func TestAuthorAndReaderWhoAreNeverUpTogetherAreServedByAThird(t *testing.T) {
 }
 
 func TestMessageThatOnlyAMeteredPhoneHoldsIsFetchedFromIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{phones: 30})
 	people := s.gather(30)
 	alice, others := people[0], people[1:]
@@ -146,6 +154,7 @@ func TestMessageThatOnlyAMeteredPhoneHoldsIsFetchedFromIt(t *testing.T) {
 }
 
 func TestBytesPerDeliveryStayWithinABudget(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		rate   float64
 		noLoss bool
@@ -213,6 +222,7 @@ func TestSlowLineGetsItsHistoryAndALargeMessage(t *testing.T) {
 }
 
 func TestLargestMessageComesThroughLossInAFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	var slowest time.Duration

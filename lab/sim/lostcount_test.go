@@ -11,6 +11,7 @@ import (
 
 // A link that has just died still counts as a neighbour.
 func TestMessagesSavedOnADeadLinkAreCountedAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _ := s.pair()
 	alice.say("before")
@@ -30,6 +31,7 @@ func TestMessagesSavedOnADeadLinkAreCountedAfterAPowerLoss(t *testing.T) {
 }
 
 func TestMessagesThatComeBackNoLongerCountAsLost(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	alice.stall(true)

@@ -69,6 +69,7 @@ func (p *person) recoverOrGiveUp() {
 }
 
 func TestAuthorIsHeardAfterEveryCopyOfAnUnsentMessageIsDamaged(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(12) {
 		s := newStory(t, setting{seed: seed})
 		if seed%3 == 2 {
@@ -125,6 +126,7 @@ func TestAuthorIsHeardAfterEveryCopyOfAnUnsentMessageIsDamaged(t *testing.T) {
 }
 
 func TestGivingUpADamagedRecordEndsTheBlockage(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{3, 9000} { // the longer log has a sealed segment
 		s := newStory(t, setting{})
 		var history []*wire.Bundle
@@ -155,6 +157,7 @@ func TestGivingUpADamagedRecordEndsTheBlockage(t *testing.T) {
 }
 
 func TestSendAfterTheLogWasCutFollowsItsAuthorsEarlierMessages(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ removed, alone bool }{{false, false}, {true, false}, {true, true}} {
 		s := newStory(t, setting{})
 		alice, bob := s.pair()
@@ -192,6 +195,7 @@ func TestSendAfterTheLogWasCutFollowsItsAuthorsEarlierMessages(t *testing.T) {
 }
 
 func TestSavedMessagesOutliveTheBundleThatTheirAuthorPacked(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(p *person, log string){
 		"bad bundle": func(p *person, log string) { p.rot("burst 19", func(name string) bool { return name == log }) },
 		"log lost":   func(p *person, log string) { p.story.expect(p.disk.Remove(log) == nil, "the log can be deleted") },
@@ -201,6 +205,7 @@ func TestSavedMessagesOutliveTheBundleThatTheirAuthorPacked(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			alice, bob := s.pair()
 			alice.stall(true)

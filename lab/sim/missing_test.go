@@ -30,6 +30,7 @@ func strand(s *story, alice *person, holders ...*person) (question, followUp wir
 const inFlight = 500 * time.Millisecond
 
 func TestMissingIsRaisedWhenEveryCopyIsGoneAndWithdrawnWhenOneTurnsUp(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(8)
 	alice, others := people[0], people[1:]
@@ -63,6 +64,7 @@ func TestMissingIsRaisedWhenEveryCopyIsGoneAndWithdrawnWhenOneTurnsUp(t *testing
 }
 
 func TestMissingIsRaisedBehindALongPileAndHoldsUpNoOtherAuthor(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(5)
 	alice, others := people[0], people[1:]
@@ -93,6 +95,7 @@ func TestMissingIsRaisedBehindALongPileAndHoldsUpNoOtherAuthor(t *testing.T) {
 
 // Once the message can pass, each member must ask its neighbour as soon as that has it, however old the gap is.
 func TestMissingIsNotRaisedWhileOneFarMemberHoldsTheMessage(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(6) {
 		farMemberHoldsTheMessage(newStory(t, setting{seed: seed, noIntroducer: true, noLoss: true}))
 	}
@@ -123,6 +126,7 @@ func farMemberHoldsTheMessage(s *story) {
 }
 
 func TestMessageThatOnlyTheOtherSideOfAPartitionHoldsIsMissingUntilItHeals(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(8)
 	alice, bob, others := people[0], people[1], people[2:]

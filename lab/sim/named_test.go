@@ -8,6 +8,7 @@ import (
 )
 
 func TestHeadThatOneAppGaveUpHoldsUpNoOtherSync(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	id, ended := namedAndGone(s, alice, bob, carol)
@@ -21,6 +22,7 @@ func TestHeadThatOneAppGaveUpHoldsUpNoOtherSync(t *testing.T) {
 }
 
 func TestHistoryThatASleeperSkippedIsNoGapForALaterStart(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainAge = 3 * time.Second
 	alice, bob := s.pair()
@@ -42,6 +44,7 @@ func TestHistoryThatASleeperSkippedIsNoGapForALaterStart(t *testing.T) {
 }
 
 func TestNewcomerFromNowDoesNotStartAtAHeadThatWasGivenUp(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	for range 3 {
@@ -75,6 +78,7 @@ func strandedAtSleeper(s *story, limit int64) (question wire.ID, holder, first, 
 }
 
 func TestGivingUpAtAMemberWithALimitIsNoConsentForOthers(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	question, holder, first, second, third := strandedAtSleeper(s, 100<<20)
 	first.giveUpMissing()
@@ -87,6 +91,7 @@ func TestGivingUpAtAMemberWithALimitIsNoConsentForOthers(t *testing.T) {
 }
 
 func TestSecondMemberToGiveUpStillGetsTheMessage(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	question, holder, first, second, third := strandedAtSleeper(s, 0)
 	first.giveUpMissing()
@@ -104,6 +109,7 @@ func TestSecondMemberToGiveUpStillGetsTheMessage(t *testing.T) {
 
 // The holder's run is parked, and ends above the gap. So no summary names it, and no cite leads to it.
 func TestAncestorOfAGapIsFetchedFromAMemberThatHasItParked(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	s.invite.RetainAge = 3 * time.Second
 	alice, holder := s.pair()

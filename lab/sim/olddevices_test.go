@@ -28,6 +28,7 @@ func TestKeysWithOneOldStampAreTwoPosts(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"restore", "second device"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			ann, bob := s.pair()
 			one, other := collidingKeys(ann)
@@ -52,6 +53,7 @@ func TestBackupOfAnOldMembershipWaitsForASecondDeviceThatItKnows(t *testing.T) {
 	t.Parallel()
 	for _, old := range []bool{false, true} {
 		t.Run(fmt.Sprint("old ", old), func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			bob, phone, laptop := s.newcomer(), s.newcomer(), s.newcomer()
 			laptop.keySeed = phone.keySeed

@@ -33,6 +33,7 @@ func copyOfFormat1(t *testing.T) (ann, bob *person, first wire.ID) {
 }
 
 func TestCopyOfFormat1RefusesARetryWhoseKeyItCannotKnow(t *testing.T) {
+	t.Parallel()
 	ann, bob, first := copyOfFormat1(t)
 	ann.sendWhenFree(0, "of another text", "pay 6")
 	ann.doubts("key", "pay 5", first)
@@ -47,6 +48,7 @@ func TestCopyOfFormat1RefusesARetryWhoseKeyItCannotKnow(t *testing.T) {
 // No rule can tell the two keys apart, so the doubt falls on the first. Its error names the message, and the app that goes
 // on to retry has been told that it may be there.
 func TestCopyOfFormat1ThatWritesTheSameTextBeforeItsRetryIsToldOfTheFirstTry(t *testing.T) {
+	t.Parallel()
 	ann, bob, first := copyOfFormat1(t)
 	ann.doubts("a new key", "pay 5", first)
 	bob.hears(time.Minute, ann.sendWhenFree(0, "key", "pay 5"))
@@ -65,6 +67,7 @@ func (p *person) upgradeFromFormat1() {
 }
 
 func TestDevicesOfFormat1WithALimitLoseNoSendThatIsAlike(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	bob, phone, laptop := s.join(), s.newcomer(), s.newcomer()
 	laptop.keySeed = phone.keySeed
@@ -79,6 +82,7 @@ func TestDevicesOfFormat1WithALimitLoseNoSendThatIsAlike(t *testing.T) {
 }
 
 func TestBackupOfAnEarlierReleaseFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	bob, ann := s.join(), s.newcomer()
 	backup, _ := ann.beforeJoin()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEqualTextsAreDifferentMessages(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	for range 2 {
@@ -21,6 +22,7 @@ func TestEqualTextsAreDifferentMessages(t *testing.T) {
 }
 
 func TestRetryWithTheSameKeyAfterACrashAtAnyPointGivesOneMessage(t *testing.T) {
+	t.Parallel()
 	for _, die := range []func(*person){(*person).kill, (*person).losePower} {
 		for op, crashed := 1, true; crashed; op++ {
 			s := newStory(t, setting{seed: int64(op)})
@@ -42,6 +44,7 @@ func TestRetryWithTheSameKeyAfterACrashAtAnyPointGivesOneMessage(t *testing.T) {
 }
 
 func TestCrashAtEachStepOfAReleaseKeepsOrder(t *testing.T) {
+	t.Parallel()
 	for _, die := range []func(*person){(*person).kill, (*person).losePower} {
 		for op, crashed := 1, true; crashed; op++ {
 			s := newStory(t, setting{seed: int64(op)})
@@ -63,6 +66,7 @@ func TestCrashAtEachStepOfAReleaseKeepsOrder(t *testing.T) {
 }
 
 func TestWrongAndJumpingClocksChangeNothing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(4)
 	s.chatter(20, people...)
@@ -80,6 +84,7 @@ func TestWrongAndJumpingClocksChangeNothing(t *testing.T) {
 }
 
 func TestMembersLogConcurrentMessagesInDifferentOrders(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	s.cut(bob)

@@ -123,6 +123,7 @@ func recoverFromCrowding(t *testing.T, seed int64, limit time.Duration) time.Dur
 // One author's load takes about half of its uplink, on a clean network. Whatever the size of its messages and of the
 // channel, all of it must flow, so that no backlog has built up by the end.
 func TestLoadThatFitsFlows(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		members, size int
 		rate, waitMS  float64

@@ -44,6 +44,7 @@ func crowdOf(count int, channel wire.ChannelID, owner ed25519.PrivateKey, o *rec
 }
 
 func TestNewcomerReadsLongBeforeItHasTheListOf20000(t *testing.T) {
+	t.Parallel()
 	for revoked, bound := range map[bool]time.Duration{false: 3 * time.Second, true: 6 * time.Second} {
 		t.Run(fmt.Sprint("revoked ", revoked), func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +92,7 @@ func TestNewcomerReadsLongBeforeItHasTheListOf20000(t *testing.T) {
 
 // In the first a try follows a void one. In the second, a sync of one segment was credited to another.
 func TestSeedsThatTheJudgeOnceMisread(t *testing.T) {
+	t.Parallel()
 	t.Run("void", func(t *testing.T) {
 		trySeed(t, Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}, 1870)
 	})

@@ -25,6 +25,7 @@ func TestAbsentMemberIsWaitedForOnceWhateverItsLinkWas(t *testing.T) {
 	t.Parallel()
 	for name, relayed := range map[string]bool{"direct": false, "relayed": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{noLoss: true})
 			ann, bob := s.pair()
 			cat := s.newcomer()

@@ -47,6 +47,7 @@ func TestMemberThatJoinsAgainWritesAfterAllThatItSentOrRead(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"sent", "read", "discarded", "from now", "backed up", "left twice"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s, ann, bob, cat := trioLessOne(t)
 			author := ann
 			if way == "read" {
@@ -87,6 +88,7 @@ func TestMemberThatJoinsAgainWritesAfterAllThatItSentOrRead(t *testing.T) {
 }
 
 func TestKeysOutlastLeaving(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	sent := map[string]wire.ID{}
@@ -130,6 +132,7 @@ func TestWaitOfAMemberThatJoinsAgainEndsIfNobodyKeepsItsHistory(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"expired before", "expired since", "all left"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			if way != "all left" {
 				s.invite.RetainAge = 2 * time.Minute
@@ -160,6 +163,7 @@ func TestWaitOfAMemberThatJoinsAgainEndsIfNobodyKeepsItsHistory(t *testing.T) {
 }
 
 func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"error", "full until the deletion", "full"} {
 		full := fault != "error"
 		s := newStory(t, setting{})
@@ -188,6 +192,7 @@ func TestLeaveKeepsTheChannelUnlessItCanNoteWhatWasSent(t *testing.T) {
 
 // Ann deletes her copy as the last member, since Bob has said that he leaves. But his last words keep his copy.
 func TestLastLeaverThatJoinsAgainWaitsForAnotherThatStillHasTheLog(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	first := ann.sendWhenFree(0, "key", "pay 5")
@@ -209,6 +214,7 @@ func TestLastLeaverThatJoinsAgainWaitsForAnotherThatStillHasTheLog(t *testing.T)
 }
 
 func TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	ann.say("first")
@@ -226,6 +232,7 @@ func TestLastLeaverThatJoinsAgainWritesOnceANewcomerHasShownThatTheHistoryIsGone
 }
 
 func TestMemberThatJoinsAgainCitesNoExpiredHeadThatNobodyRecalls(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainAge = time.Minute
 	ann, bob := s.pair()
@@ -245,6 +252,7 @@ func TestMemberThatJoinsAgainCitesNoExpiredHeadThatNobodyRecalls(t *testing.T) {
 }
 
 func TestOldPhoneThatLeavesDoesNotSpeakForTheOneRestoredFromItsBackup(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob, old := s.trio()
 	s.wait(time.Minute)
@@ -270,6 +278,7 @@ func TestOldPhoneThatLeavesDoesNotSpeakForTheOneRestoredFromItsBackup(t *testing
 }
 
 func TestGivingUpAFormerHeadMarksNothingLateAndTroublesNobodyElse(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	for range 20 {
@@ -291,6 +300,7 @@ func TestGivingUpAFormerHeadMarksNothingLateAndTroublesNobodyElse(t *testing.T) 
 }
 
 func TestMemberThatLeftLongAgoIsNotWaitedForAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob, guest := s.trio()
 	bob.say("hello")
@@ -310,6 +320,7 @@ func TestMemberThatLeftLongAgoIsNotWaitedForAgain(t *testing.T) {
 }
 
 func TestRestoredFolderTakesNoOtherDevicesMessageForItsOwn(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	phone, laptop := s.newcomer(), s.newcomer()
 	laptop.keySeed, phone.invite.Secret = phone.keySeed, wire.Secret{2}
@@ -324,6 +335,7 @@ func TestRestoredFolderTakesNoOtherDevicesMessageForItsOwn(t *testing.T) {
 }
 
 func TestBackupWaitsForALaterDeviceWithItsKeyThatANeighbourNames(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	phone, bob := s.pair()
 	s.wait(time.Minute)

@@ -25,6 +25,7 @@ func (s *story) uploadOf(lasts time.Duration, groups ...[]*person) []float64 {
 }
 
 func TestMeteredPhonesUploadAFractionAndWaitNoLonger(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ rate, share float64 }{"stream": {200, 0.1}, "conversation": {8, 0.6}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

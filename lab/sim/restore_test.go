@@ -58,6 +58,7 @@ func noteFile(name string) bool   { return path.Ext(name) == ".sent" }
 func storeFile(name string) bool  { return strings.HasPrefix(name, "log/") }
 
 func TestBackupRefusesARetryUntilItHasTheMessageBack(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	alice.say("before the backup")
@@ -89,6 +90,7 @@ func TestBackupRefusesARetryUntilItHasTheMessageBack(t *testing.T) {
 }
 
 func TestNewMessageWaitsForTheOnlyHolderOfItsAuthorsLast(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		lost   func(string) bool // or nil for a restore
 		absent time.Duration
@@ -100,6 +102,7 @@ func TestNewMessageWaitsForTheOnlyHolderOfItsAuthorsLast(t *testing.T) {
 		"log and note":    {func(name string) bool { return logFile(name) || noteFile(name) }, time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			alice, bob, carol := s.trio()
 			s.wait(10 * time.Second)
@@ -126,6 +129,7 @@ func TestNewMessageWaitsForTheOnlyHolderOfItsAuthorsLast(t *testing.T) {
 }
 
 func TestCopyThatIsPutBackDrawsANewMarkAndIsHeardFromNow(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(6) {
 		s := newStory(t, setting{seed: seed})
 		alice, bob := s.pair()
@@ -196,6 +200,7 @@ func TestLossUnderLoadIsMendedOrReportedAndTheAuthorIsHeardAgain(t *testing.T) {
 }
 
 func TestAuthorWhoseLogHasAllItsMessagesSendsAgainWithNobodyInReach(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	s.cut(alice)
@@ -211,6 +216,7 @@ func TestAuthorWhoseLogHasAllItsMessagesSendsAgainWithNobodyInReach(t *testing.T
 }
 
 func TestBackupWaitsForARestartingHolderHoweverManyStaleMembersItMeets(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(5)
 	alice, holder, stale := people[0], people[1], people[2:]
@@ -255,6 +261,7 @@ func TestRestoredAuthorWaitsForEachKnownMemberOnceOrUntilItsAppGivesUp(t *testin
 }
 
 func TestBackupCountsOnlyTheTimeThatItIsLinkedAndAddsItUpAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _ := s.pair()
 	alice.say("before the backup")
@@ -367,6 +374,7 @@ func TestRecoveryDoesNotWaitForAMemberWhosePhoneHasANewID(t *testing.T) {
 }
 
 func TestFirstSendWithNoNeighbourReturnsOnlyOnceTheSettingsRecordIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice := s.join()
 	s.wait(time.Second)

@@ -32,6 +32,7 @@ func overrun(s *story, alice *person) (last wire.ID) {
 }
 
 func TestStorageCapBoundsTheDiskAndLateMembersAreToldWhatIsGone(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap
 	alice, bob, away := s.trio()
@@ -51,6 +52,7 @@ func TestStorageCapBoundsTheDiskAndLateMembersAreToldWhatIsGone(t *testing.T) {
 }
 
 func TestMessageFromBeforeEverybodysFloorArrives(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap
 	alice, bob, carol := s.trio()
@@ -141,6 +143,7 @@ func TestMessagesThatTheirReadersHaveLongForgottenAreConfirmed(t *testing.T) {
 }
 
 func TestFullOutboxFromBeforeEverybodysFloorReachesAllWhileItIsKept(t *testing.T) {
+	t.Parallel()
 	s, alice, bob, carol, saved := longAbsence(t, 0)
 	s.wait(5 * time.Second)
 	s.expect(alice.status().Floor > 0 && bob.status().Floor > 0, "both readers have trimmed")
@@ -180,6 +183,7 @@ func forgetIDs(s *story, alice *person) {
 }
 
 func TestMemberThatHasForgottenEvenTheIDsGetsEachNewMessageOnce(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	archive := s.join()
 	s.invite.RetainBytes = storageCap
@@ -353,6 +357,7 @@ func TestPackedBundleUnderTheHorizonGivesExactlyItsNewMessages(t *testing.T) {
 }
 
 func TestCarrierWithRetentionIsHeardAgainAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(3) {
 		s := newStory(t, setting{seed: seed})
 		people := s.gather(8)
@@ -376,6 +381,7 @@ func TestCarrierWithRetentionIsHeardAgainAfterAnOutage(t *testing.T) {
 }
 
 func TestFoldOfTrimmedHeadsIsServed(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{phones: 72})
 	people := s.gather(70)
 	s.invite.RetainAge = time.Hour
@@ -403,6 +409,7 @@ func (p *person) retain(bytes int64, age time.Duration) {
 }
 
 func TestNeighbourThatKeepsEverythingServesWhatTheOthersTrimmed(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	archive := s.join()
 	s.invite.RetainBytes = storageCap
@@ -416,6 +423,7 @@ func TestNeighbourThatKeepsEverythingServesWhatTheOthersTrimmed(t *testing.T) {
 }
 
 func TestManyWhoReturnLateFollowTheOneWhoStayed(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap
 	people := s.gather(5)
@@ -452,6 +460,7 @@ func loseQuestion(s *story) (alice, writer, bob *person, lift func()) {
 }
 
 func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(s *story, bob *person){
 		"nothing":         func(*story, *person) {},
 		"bob in a tunnel": func(s *story, bob *person) { s.cut(bob); s.wait(2 * time.Minute); s.heal() },
@@ -460,6 +469,7 @@ func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testin
 		"cut with alice":  nil,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			alice, writer, bob, lift := loseQuestion(s)
 			overrun(s, writer)
@@ -485,6 +495,7 @@ func TestMemberWithRetentionIsStillHeardAfterALostMessageUnderItsFloor(t *testin
 }
 
 func TestRisingFloorReleasesNothingThatWaitsForALostMessage(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, writer, bob, lift := loseQuestion(s)
 	var followUp wire.ID
@@ -523,6 +534,7 @@ func TestBacklogsOfMembersThatAllTrimGetThrough(t *testing.T) {
 }
 
 func TestLimitSetLateTrimsALongLogThatTheMemberWroteItself(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _ := s.pair()
 	for range 300 {
@@ -544,6 +556,7 @@ func TestLimitSetLateTrimsALongLogThatTheMemberWroteItself(t *testing.T) {
 }
 
 func TestFormerCarrierKeepsItsAgeLimitWithNobodyInReach(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainAge = time.Minute
 	people := s.gather(8)
@@ -560,6 +573,7 @@ func TestFormerCarrierKeepsItsAgeLimitWithNobodyInReach(t *testing.T) {
 }
 
 func TestAgeLimitFirstSetOnAFormerCarrierWithNobodyInReach(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		s := newStory(t, setting{})
 		people := s.gather(8)
@@ -580,6 +594,7 @@ func TestAgeLimitFirstSetOnAFormerCarrierWithNobodyInReach(t *testing.T) {
 }
 
 func TestCarrierThatIsCutOffMidStreamKeepsOnlyWhatIsUnproven(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(8)
 	s.chatter(100, people...)

@@ -9,6 +9,7 @@ import (
 // In these stories a folder that has lost its past repeats a send. It must be posted once.
 
 func TestRetryAfterDamageToBothFilesThatALeaverKeeps(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, _ := s.pair()
 	first := ann.sendWhenFree(0, "key", "pay 5")
@@ -29,6 +30,7 @@ func TestRetryFromABackupFromBeforeAJoin(t *testing.T) {
 	t.Parallel()
 	for name, fromNow := range map[string]bool{"it has the message back": false, "it joins from now": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			bob, ann := s.join(), s.newcomer()
 			backup, _ := ann.beforeJoin()
@@ -52,6 +54,7 @@ func TestCopyFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
 	t.Parallel()
 	for _, way := range []string{"backup", "backup that has joined before", "plain copy"} {
 		t.Run(way, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			bob, ann := s.join(), s.newcomer()
 			backup, plain := ann.beforeJoin()
@@ -77,6 +80,7 @@ func TestCopyFromBeforeAJoinPostsNoRetryTwice(t *testing.T) {
 }
 
 func TestFastClockMakesNoOtherDeviceOfAFoldersOwnPast(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	bob, ann := s.join(), s.newcomer()
 	backup, _ := ann.beforeJoin()
@@ -92,6 +96,7 @@ func TestFastClockMakesNoOtherDeviceOfAFoldersOwnPast(t *testing.T) {
 
 // She must be able to write in a new channel with nobody in reach, and this one looks the same.
 func TestBackupFromBeforeAJoinThatRetriesAlone(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	bob, ann := s.join(), s.newcomer()
 	backup, _ := ann.beforeJoin()
@@ -110,6 +115,7 @@ func TestBackupFromBeforeAJoinThatRetriesAlone(t *testing.T) {
 
 // The copy has the first try in its outbox, like any folder whose node was killed.
 func TestCopyTakenDuringASendThatAPowerLossUndid(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	s.wait(time.Minute)
@@ -129,6 +135,7 @@ func TestCopyTakenDuringASendThatAPowerLossUndid(t *testing.T) {
 
 // The backup does not know the mark of its later message.
 func TestRetryAfterASecondTrialAndARejoin(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	ann.beside(ann.archive()).recovers(2 * time.Minute).quit()
@@ -199,6 +206,7 @@ func TestMoveToANewPhoneLongAfterATrialOfItsBackup(t *testing.T) {
 }
 
 func TestMoveToANewPhoneWhileTheOldOneRunsKeepsTheKeys(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	old, bob := s.pair()
 	backup := old.archive()
@@ -230,6 +238,7 @@ func TestQuickRestoreAfterAFastClockKeepsTheKeys(t *testing.T) {
 }
 
 func TestMoveToANewPhoneAfterATrialOfItsBackupKeepsTheKeys(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	old, bob := s.pair()
 	backup := old.archive()

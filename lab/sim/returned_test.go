@@ -41,6 +41,7 @@ func TestForgottenMessagesThatReturnNeedReceipts(t *testing.T) {
 	t.Parallel()
 	for name, copyOf := range map[string]func(*person) copyOfPhone{"backup": (*person).archive, "plain copy": (*person).backUp} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s, people, ids := forgotten(t, 100, copyOf)
 			ann := people[0]
 			ann.hears(5*time.Second, ids...)

@@ -81,6 +81,7 @@ func TestSeedWithFalseGapsAfterRepeatedRollbacks(t *testing.T) {
 
 // Marking repeats does nothing for a new message, so a recovery must still wait for the members that it knows.
 func TestNewMessageAfterARestoreFollowsOneThatOnlyAnAbsentMemberHolds(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob, cat := s.trio()
 	s.wait(time.Minute)
@@ -103,6 +104,7 @@ func TestNewMessageAfterARestoreFollowsOneThatOnlyAnAbsentMemberHolds(t *testing
 
 // The stream may be that of others who are behind, so only a round shows that the folder is past all that it has written.
 func TestAMessageIsDatedUntilTheFirstRoundHasEndedThoughAStreamFlows(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	people := s.gather(4)
 	phone := people[0]

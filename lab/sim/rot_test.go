@@ -52,6 +52,7 @@ count = 2
 }
 
 func TestWhichPairsOfBadBytesMayCutALog(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _ := s.pair()
 	for i := range 4 {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestPacketThatChangesTheSettingsCostsFewSyncs(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	people := s.gather(3)
 	r := s.rogue()
@@ -29,6 +30,7 @@ func TestPacketThatChangesTheSettingsCostsFewSyncs(t *testing.T) {
 }
 
 func TestSettingsThatCannotBeWrittenAreReportedAndTriedAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _ := s.pair()
 	alice.disk.SetFull(true)

@@ -14,6 +14,7 @@ import (
 
 // Each false roster outbids whatever the members have issued since the one before.
 func TestFalseRostersAtAnyPaceOnlyDelayMessages(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second} {
 		t.Run(gap.String(), func(t *testing.T) {
 			besiege(t, busyRate, func(_ *story, r *rogue) {
@@ -32,6 +33,7 @@ func TestFalseRostersAtAnyPaceOnlyDelayMessages(t *testing.T) {
 }
 
 func TestRogueCannotFillParking(t *testing.T) {
+	t.Parallel()
 	// mostParked is far under what a rogue sends in a siege and its aftermath.
 	const mostParked = 1000
 	for _, name := range []string{"cites what does not exist", "cites a towering height", "floods siblings", "shouts"} {
@@ -63,6 +65,7 @@ func TestOneFalseNoticeDoesNotSetTheSizeForGood(t *testing.T) {
 }
 
 func TestAuthorLimitHoldsHoweverMessagesAreWrapped(t *testing.T) {
+	t.Parallel()
 	for name, wrap := range map[string]func(*rogue, *wire.Bundle) *wire.Bundle{
 		"solo": func(_ *rogue, b *wire.Bundle) *wire.Bundle { return b },
 		"packed": func(r *rogue, b *wire.Bundle) *wire.Bundle {
@@ -87,6 +90,7 @@ func TestAuthorLimitHoldsHoweverMessagesAreWrapped(t *testing.T) {
 }
 
 func TestCarrierThatLeavesOutOneAuthorOnlyDelaysIt(t *testing.T) {
+	t.Parallel()
 	for name, standbys := range map[string]int{"with standbys": 2, "alone": 0} {
 		t.Run(name, func(t *testing.T) {
 			s, people := besiege(t, busyRate, func(s *story, r *rogue) {

@@ -24,6 +24,7 @@ func failReads(exts ...string) func(memdisk.Op, string) error {
 }
 
 func TestUnreadableNoteIsNotTakenForNeverSent(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice := s.join()
 	alice.say("first")
@@ -36,6 +37,7 @@ func TestUnreadableNoteIsNotTakenForNeverSent(t *testing.T) {
 }
 
 func TestBackupFailsWhileTheSettingsCannotBeRead(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice := s.join()
 	s.wait(time.Second)
@@ -56,6 +58,7 @@ func TestBackupFailsWhileTheSettingsCannotBeRead(t *testing.T) {
 }
 
 func TestRetryThatCannotReadItsMessagePostsNothing(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	first := alice.sendWhenFree(0, "key", "pay 5")
@@ -75,6 +78,7 @@ func TestFileThatABackupCannotReadIsADiskErrorUntilItIsWrittenAnew(t *testing.T)
 	t.Parallel()
 	for _, endings := range [][]string{{".settings", ".spare"}, {".neighbours"}, {"key"}, {"line"}} {
 		t.Run(endings[0], func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			alice, bob := s.pair()
 			bob.hears(time.Minute, alice.say("hello"))

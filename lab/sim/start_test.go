@@ -7,6 +7,7 @@ import (
 
 // A channel that has been silent for ten minutes goes to the peak rate at once, whatever has become of its crew.
 func TestStreamStartsQuicklyAfterASilence(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		gone  int // 1 if the carrier is killed during the silence
 		bound time.Duration

@@ -132,6 +132,7 @@ func TestBackupReplacesAnOriginalThatCalledOffALeaveWhoeverWasRestoredBefore(t *
 	t.Parallel()
 	for _, earlier := range []string{"Bob", "Bob, after her backup", "Ann"} {
 		t.Run(earlier, func(t *testing.T) {
+			t.Parallel()
 			s := newStory(t, setting{})
 			bob, cat, ann := s.trio()
 			s.wait(time.Minute)

@@ -19,6 +19,7 @@ func (p *person) sync() (ended func() bool) {
 }
 
 func TestSyncEndsOnlyWithWhatWasWaiting(t *testing.T) {
+	t.Parallel()
 	for _, members := range []int{2, 3, 12} {
 		s := newStory(t, setting{})
 		people := s.gather(members)
@@ -42,6 +43,7 @@ func TestSyncEndsOnlyWithWhatWasWaiting(t *testing.T) {
 
 // The start makes the member drop its round and ask for another, while the app's call waits for the one after.
 func TestSyncThatIsCalledBeforeAStartFromNowEndsAfterIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice := s.join()
 	alice.say("old news")
@@ -55,6 +57,7 @@ func TestSyncThatIsCalledBeforeAStartFromNowEndsAfterIt(t *testing.T) {
 }
 
 func TestMemberThatReachesNobodyIsNeverSynced(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, _, _ := s.trio()
 	s.within(5*time.Second, "she is synced", func() bool { return alice.status().Synced })
@@ -67,6 +70,7 @@ func TestMemberThatReachesNobodyIsNeverSynced(t *testing.T) {
 }
 
 func TestSyncWaitsForTheOnlyHolderAndAllItsHeads(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{phones: 42})
 	people := s.gather(42)
 	phone, holder, stale := people[0], people[1], people[2]
@@ -86,6 +90,7 @@ func TestSyncWaitsForTheOnlyHolderAndAllItsHeads(t *testing.T) {
 }
 
 func TestSyncEndsInABusyChannelAndAfterAPause(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	people := s.gather(8)
 	phone := people[0]
@@ -102,6 +107,7 @@ func TestSyncEndsInABusyChannelAndAfterAPause(t *testing.T) {
 }
 
 func TestTwoThatRestartAreSyncedAlthoughTheThirdStaysBehind(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, stuck := s.trio()
 	stuck.disk.SetFull(true)
@@ -129,6 +135,7 @@ func namedAndGone(s *story, alice, bob, carol *person) (id wire.ID, ended func()
 }
 
 func TestSyncWaitsForAHeadWhoseHolderHasGone(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	id, ended := namedAndGone(s, alice, bob, carol)
@@ -141,6 +148,7 @@ func TestSyncWaitsForAHeadWhoseHolderHasGone(t *testing.T) {
 }
 
 func TestSyncEndsOnceAHeadWhoseHolderHasGoneIsGivenUp(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	id, ended := namedAndGone(s, alice, bob, carol)
@@ -150,6 +158,7 @@ func TestSyncEndsOnceAHeadWhoseHolderHasGoneIsGivenUp(t *testing.T) {
 }
 
 func TestNeitherSyncNorTheStatusClaimsMoreWhileAMessageIsHeldBack(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	question, _, lift := strand(s, alice)
@@ -170,6 +179,7 @@ func TestNeitherSyncNorTheStatusClaimsMoreWhileAMessageIsHeldBack(t *testing.T) 
 }
 
 func TestAMemberWhoseOnlyNeighbourLagsBehindItCanSync(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, stuck := s.pair()
 	stuck.disk.SetFull(true)
@@ -212,6 +222,7 @@ func TestADeadCarriersLastBundleIsNotMissing(t *testing.T) {
 }
 
 func TestASyncThatWasHeldUpAfterItsRoundComparesAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	question, _, lift := strand(s, alice)
@@ -232,6 +243,7 @@ func TestASyncThatWasHeldUpAfterItsRoundComparesAgain(t *testing.T) {
 }
 
 func TestOverlappingSyncsEndAfterOneWasHeldUp(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob, carol := s.trio()
 	question, _, lift := strand(s, alice)

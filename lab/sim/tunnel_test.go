@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strconv"
 	"testing"
 
 	"kestrel.example/skein/internal/long"
@@ -31,9 +32,12 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 		91740029: "at 28% loss, a newcomer must borrow expired messages",
 		91740246: "at a round trip of 380 ms, newcomers must learn of the fleet, choose a start and catch up",
 	} {
-		if _, err := briefInTunnels.Try(budgeted(t), seed); err != nil {
-			t.Errorf("%s: %v", story, err)
-		}
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			if _, err := briefInTunnels.Try(budgeted(t), seed); err != nil {
+				t.Errorf("%s: %v", story, err)
+			}
+		})
 	}
 }
 
@@ -45,8 +49,11 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
 		91019992: "the fleet has lost the channel, and all its members are brief wakers in tunnels",
 	} {
-		_, err := briefInTunnels.Try(budgeted(t), seed)
-		unmet.Bound(t, err == nil, "%s: %.200v", story, err)
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			_, err := briefInTunnels.Try(budgeted(t), seed)
+			unmet.Bound(t, err == nil, "%s: %.200v", story, err)
+		})
 	}
 }
 

@@ -105,6 +105,7 @@ func (f *keeperFleet) digHole() {
 
 func TestNeedsThatCannotBeMetDoNotJamACrowdOfSleepers(t *testing.T) {
 	long.Skip(t)
+	t.Parallel()
 	for _, c := range []struct {
 		name, faults string
 		trouble      func(*run)

@@ -114,6 +114,7 @@ func TestFailedLookupIsNoUnknownMessage(t *testing.T) {
 }
 
 func TestHungSyncIsADiskFault(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	s.within(time.Minute, "Bob is synced", func() bool { return bob.status().Synced })

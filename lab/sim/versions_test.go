@@ -121,6 +121,7 @@ func (m *mixed) loseCarriers(people []*person) (alwaysOlder []*person) {
 }
 
 func TestLaterVersionSharesAChannelWithThisOne(t *testing.T) {
+	t.Parallel()
 	for seed := range int64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

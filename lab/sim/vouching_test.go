@@ -9,6 +9,7 @@ import (
 )
 
 func TestASyncGoesOnDiallingAServer(t *testing.T) {
+	t.Parallel()
 	for away, returns := range map[time.Duration]bool{14 * time.Second: true, 20 * time.Second: false} {
 		s := newStory(t, setting{noLoss: true})
 		server, phones := asleepBesideServer(s, 2)
@@ -28,6 +29,7 @@ func TestASyncGoesOnDiallingAServer(t *testing.T) {
 }
 
 func TestAServerThatWasCutOffVouchesForNobody(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server := s.newcomer()
 	server.config.Advertise = server.socketAddr()
@@ -52,6 +54,7 @@ func TestAServerThatWasCutOffVouchesForNobody(t *testing.T) {
 }
 
 func TestAServerVouchesAgainAWhileAfterItsIntroducerIsBack(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 2)
 	s.cut(server)
@@ -62,6 +65,7 @@ func TestAServerVouchesAgainAWhileAfterItsIntroducerIsBack(t *testing.T) {
 }
 
 func TestAServerThatWasCutOffVouchesOnceItHasMetEachMember(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 3)
 	s.cut(server)
@@ -80,6 +84,7 @@ func TestAServerThatWasCutOffVouchesOnceItHasMetEachMember(t *testing.T) {
 }
 
 func TestAMessageThatHasReturnedIsInTheOutbox(t *testing.T) {
+	t.Parallel()
 	s, people, ids := forgotten(t, 3, (*person).backUp)
 	ann := people[0]
 	ann.hears(5*time.Second, ids...)

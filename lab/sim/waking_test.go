@@ -53,6 +53,7 @@ func TestPhonesThatWakeTogetherWaitForTheServer(t *testing.T) {
 }
 
 func TestAPhoneThatHasOnlyWaitedVouchesForNobody(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	server, phones := asleepBesideServer(s, 5)
 	s.cut(server)
@@ -69,6 +70,7 @@ func TestAPhoneThatHasOnlyWaitedVouchesForNobody(t *testing.T) {
 }
 
 func TestALoneServerEndsASyncPromptly(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 3)
 	for _, p := range phones {
@@ -81,6 +83,7 @@ func TestALoneServerEndsASyncPromptly(t *testing.T) {
 }
 
 func TestAServerStaysAWitnessThoughItsPhonesAreKilled(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 3)
 	for range 3 {
@@ -93,6 +96,7 @@ func TestAServerStaysAWitnessThoughItsPhonesAreKilled(t *testing.T) {
 }
 
 func TestAServerThatWasCutOffFromAnotherIsNoWitness(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	other := s.newcomer()
 	other.config.Advertise = other.socketAddr()
@@ -109,6 +113,7 @@ func TestAServerThatWasCutOffFromAnotherIsNoWitness(t *testing.T) {
 }
 
 func TestARestartedServerBecomesAWitnessThoughPhonesOnlyVisit(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 3)
 	server.kill()
@@ -123,6 +128,7 @@ func TestARestartedServerBecomesAWitnessThoughPhonesOnlyVisit(t *testing.T) {
 }
 
 func TestAServerThatHasSleptAloneIsNoWitness(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	server, phones := asleepBesideServer(s, 3)
 	server.sleep()
@@ -137,6 +143,7 @@ func TestAServerThatHasSleptAloneIsNoWitness(t *testing.T) {
 }
 
 func TestARecoveringServerEndsNoSync(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	server, ann, bob := s.trio()
 	s.wait(time.Minute)
@@ -153,6 +160,7 @@ func TestARecoveringServerEndsNoSync(t *testing.T) {
 }
 
 func TestEitherAppsGiveUpEndsTheWaitBesideARecoveringServer(t *testing.T) {
+	t.Parallel()
 	for _, giver := range []int{0, 1} {
 		s := newStory(t, setting{})
 		server, bob, gone := s.trio()
@@ -168,6 +176,7 @@ func TestEitherAppsGiveUpEndsTheWaitBesideARecoveringServer(t *testing.T) {
 }
 
 func TestTheOnlyOtherMemberSyncsBesideARecoveryIfItHasStayedOnline(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	alice, bob := s.pair()
 	backup := alice.archive()
@@ -178,6 +187,7 @@ func TestTheOnlyOtherMemberSyncsBesideARecoveryIfItHasStayedOnline(t *testing.T)
 }
 
 func TestASleeperCannotKnowThatARecoveringServerIsEverybody(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	server, bob := s.pair()
 	bob.sleep()
@@ -194,6 +204,7 @@ func TestASleeperCannotKnowThatARecoveringServerIsEverybody(t *testing.T) {
 }
 
 func TestAHalfSentMessageHoldsUpOnlyThoseThatHaveItsSequel(t *testing.T) {
+	t.Parallel()
 	s := newStory(t, setting{})
 	server, ann, bob := s.trio()
 	bob.sleep()

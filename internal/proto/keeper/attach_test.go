@@ -72,6 +72,7 @@ func (m member) restart() member {
 }
 
 func TestAMembersKeyIsNoFleet(t *testing.T) {
+	t.Parallel()
 	for _, roles := range [][]record.Role{nil, {record.None, record.Reader}} {
 		w := newOwnedWorld(t)
 		pass, key := w.rival()
@@ -89,6 +90,7 @@ func TestAMembersKeyIsNoFleet(t *testing.T) {
 }
 
 func TestOnlyAModeratorHandsInAPass(t *testing.T) {
+	t.Parallel()
 	for role, want := range map[record.Role]error{record.None: fleet.Barred, record.Writer: policy.ErrForbidden} {
 		w := newOwnedWorld(t)
 		sam, pass := w.enter(w.newNode()), w.pass(fleet.Admission{Account: "sam"})
@@ -103,6 +105,7 @@ func TestOnlyAModeratorHandsInAPass(t *testing.T) {
 }
 
 func TestARefusedFleetGetsNoRole(t *testing.T) {
+	t.Parallel()
 	w := newUnattachedWorld(t)
 	other, _ := w.rival()
 	if err := w.mod.attach(w.pass(fleet.Admission{Account: "app", Expires: w.wall().Add(-time.Hour)})); !errors.Is(err, fleet.Expired) || w.mod.MayServe(w.list.Fleet) {
@@ -115,6 +118,7 @@ func TestARefusedFleetGetsNoRole(t *testing.T) {
 }
 
 func TestKeepersThatWereToldAnotherOwnerGetNoRole(t *testing.T) {
+	t.Parallel()
 	w := newUnattachedWorld(t)
 	eve, pass := w.newNode(), w.pass(fleet.Admission{Account: "app"})
 	eve.start()
@@ -128,6 +132,7 @@ func TestKeepersThatWereToldAnotherOwnerGetNoRole(t *testing.T) {
 }
 
 func TestAFleetWithAnUnmarkedGrantIsKept(t *testing.T) {
+	t.Parallel()
 	w := newUnattachedWorld(t)
 	w.mod.Moderate(w.now, nil, func(s policy.Signer) ([]record.Draft, error) { return s.Grant(w.list.Fleet, record.Reader) }, func(err error) { must(0, err) })
 	_ = w.mod.phone.force(fleet.Ticket{Secret: w.ownership.Secret().Link(), Token: w.pass(fleet.Admission{Account: "app"}).Token, Owner: w.ownership.Owner})
@@ -140,6 +145,7 @@ func TestAFleetWithAnUnmarkedGrantIsKept(t *testing.T) {
 }
 
 func TestABannedFleetKeepsNothingUntilItIsLetBackIn(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	w.setRole(w.list.Fleet, record.None)
@@ -155,6 +161,7 @@ func TestABannedFleetKeepsNothingUntilItIsLetBackIn(t *testing.T) {
 }
 
 func TestANewcomerAttachesOnlyTheFleetThatItsInviteMeans(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.attached(1).phone.Sleep(w.now)
 	other, _ := w.rival()
@@ -173,6 +180,7 @@ func TestANewcomerAttachesOnlyTheFleetThatItsInviteMeans(t *testing.T) {
 }
 
 func TestKeepersThatHaveLostTheChannelTellTheirVisitors(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	w.run(15 * time.Second)
@@ -190,6 +198,7 @@ func TestKeepersThatHaveLostTheChannelTellTheirVisitors(t *testing.T) {
 }
 
 func TestAModeratorWhoseInviteNamesABannedFleetAttachesAnother(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	other, _ := w.rival()
 	w.setRole(w.list.Fleet, record.None)
@@ -207,6 +216,7 @@ func TestAModeratorWhoseInviteNamesABannedFleetAttachesAnother(t *testing.T) {
 }
 
 func TestASyncOutlastsAChangeOfFleet(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	other, _ := w.rival()
 	for range 10 {
@@ -222,6 +232,7 @@ func TestASyncOutlastsAChangeOfFleet(t *testing.T) {
 }
 
 func TestAFleetThatWasOutOfReachIsToldOfItsBan(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	other, _ := w.rival()
 	w.mod.phone.Sleep(w.now)

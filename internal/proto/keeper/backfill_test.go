@@ -38,6 +38,7 @@ func (m member) fillHoles() {
 }
 
 func TestOldHistoryDoesNotPushOutNewerMessages(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, cay := trimmedHole(w, fleet.Policy{RetainBytes: 300_000})
 	news, kept := ann.keep("news"), w.keepers[0].Channel(ann.ID())
@@ -57,6 +58,7 @@ func TestOldHistoryDoesNotPushOutNewerMessages(t *testing.T) {
 }
 
 func TestOldHistoryDoesNotPassAQuota(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, cay := trimmedHole(w, fleet.Policy{ChannelBytes: 300_000})
 	for _, k := range w.keepers {
@@ -71,6 +73,7 @@ func TestOldHistoryDoesNotPassAQuota(t *testing.T) {
 }
 
 func TestAVisitorHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob, cat := w.attached(1), w.attached(1), w.attached(1)
 	ann.keep("welcome")
@@ -99,6 +102,7 @@ func TestAVisitorHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
 }
 
 func TestAVisitorAnswersAMemberThatHasNotHeardOfTheFleet(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	id := ann.keep("welcome")
@@ -116,6 +120,7 @@ func TestAVisitorAnswersAMemberThatHasNotHeardOfTheFleet(t *testing.T) {
 }
 
 func TestOldHistoryLeavesRoomInAQuotaForWhatDisplacesIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, cay := trimmedHole(w, fleet.Policy{RetainBytes: 200_000, ChannelBytes: 500_000})
 	cay.fillHoles()
@@ -126,6 +131,7 @@ func TestOldHistoryLeavesRoomInAQuotaForWhatDisplacesIt(t *testing.T) {
 }
 
 func TestAFullKeeperCopiesTheLowAncestorsOfASiblingsHead(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := trimmedHole(w, fleet.Policy{})
 	news, author := ann.keep("news"), w.newNode().key
@@ -140,6 +146,7 @@ func TestAFullKeeperCopiesTheLowAncestorsOfASiblingsHead(t *testing.T) {
 }
 
 func TestALaterQuotaRefusesNothingForTheSakeOfOldHistory(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, cay := trimmedHole(w, fleet.Policy{RetainBytes: 100_000})
 	cay.fillHoles()

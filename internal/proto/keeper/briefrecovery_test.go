@@ -37,6 +37,7 @@ func turnsToRecover(limit int, cold bool, members ...*member) (turns int) {
 }
 
 func TestARecoveryEndsAmongPhonesThatAreNeverAwakeTogether(t *testing.T) {
+	t.Parallel()
 	for marked, limit := range map[bool]int{false: 3, true: 35} {
 		warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 			ann, bob := w.attached(1), w.attached(1)
@@ -71,6 +72,7 @@ func (w *world) cutOffKeepers(cut bool) {
 }
 
 func TestATestimonyCountsOnlyOnceItsHeadsHaveCome(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	bob.keep("one")
@@ -94,6 +96,7 @@ func TestATestimonyCountsOnlyOnceItsHeadsHaveCome(t *testing.T) {
 }
 
 func TestATestimonyNamesMembersOfWhomKeepersKnowNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	bob.keep("one")
@@ -117,6 +120,7 @@ func TestATestimonyNamesMembersOfWhomKeepersKnowNothing(t *testing.T) {
 
 // The dead keeper is the only holder here, so to stop waiting for it would put Ann's next message first.
 func TestARecoveryWaitsForADeadKeeperUntilItIsBack(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("one")
@@ -139,6 +143,7 @@ func TestARecoveryWaitsForADeadKeeperUntilItIsBack(t *testing.T) {
 }
 
 func TestWithNoKeepersARecoveryNeedsTwoPhonesAwakeTogether(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	server := w.join(1)
 	ann, bob := guestOf(server, engine.Settings{}), guestOf(server, engine.Settings{})

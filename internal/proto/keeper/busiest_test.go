@@ -8,6 +8,7 @@ import (
 )
 
 func TestAKeeperNamesOnlyItsBusiestChannelsAndForgetsThemWithinAMinute(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	var members []member
 	for room := range byte(keeper.MostBusy + 2) {

@@ -53,6 +53,7 @@ func (m member) pendingIDs() (ids []wire.ID) {
 }
 
 func TestAnAuthorInALargeChannelIsToldBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	told := 0
@@ -76,6 +77,7 @@ func TestAnAuthorInALargeChannelIsToldBeforeItHasCaughtUp(t *testing.T) {
 }
 
 func TestAnEarlyConfirmationOutlastsAKillAndTheNextMessageCitesIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	first := ann.confirmAhead("question")
@@ -93,6 +95,7 @@ func TestAnEarlyConfirmationOutlastsAKillAndTheNextMessageCitesIt(t *testing.T) 
 
 // A folder of the last release has the keepers' receipts, and no list of confirmed messages.
 func TestReceiptsInAnOlderFolderConfirm(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	ids := []wire.ID{ann.confirmAhead("one"), ann.confirmAhead("two")}
@@ -110,6 +113,7 @@ func TestReceiptsInAnOlderFolderConfirm(t *testing.T) {
 
 // The settings are newer than the outbox here, as they may be after damage. The new message has the lost one's height.
 func TestAStoredConfirmationVouchesForNoOtherMessage(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	older := ann.phone.disk.Clone()
@@ -129,6 +133,7 @@ func TestAStoredConfirmationVouchesForNoOtherMessage(t *testing.T) {
 }
 
 func TestAnEarlyConfirmationOutlastsTheFleetsLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := farBehind(w)
 	id := ann.confirmAhead("hello")
@@ -152,6 +157,7 @@ func TestAnEarlyConfirmationOutlastsTheFleetsLoss(t *testing.T) {
 
 // They are more than the outbox holds, both in number and in bytes.
 func TestConfirmedMessagesDoNotFillTheOutbox(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ batches, count, size int }{{22, 500, 10}, {30, 10, 60_000}} {
 		w := newWorld(t)
 		ann, _ := farBehind(w)
@@ -167,6 +173,7 @@ func TestConfirmedMessagesDoNotFillTheOutbox(t *testing.T) {
 }
 
 func TestALeaverNeedNotCatchUpForItsConfirmedMessage(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	ann.confirmAhead("goodbye")
@@ -175,6 +182,7 @@ func TestALeaverNeedNotCatchUpForItsConfirmedMessage(t *testing.T) {
 }
 
 func TestAMessageAfterADiscardFollowsOneThatWasConfirmedEarly(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	id := ann.confirmAhead("question")
@@ -186,6 +194,7 @@ func TestAMessageAfterADiscardFollowsOneThatWasConfirmedEarly(t *testing.T) {
 }
 
 func TestALostOutboxCountsNoConfirmedMessageAsLost(t *testing.T) {
+	t.Parallel()
 	for _, unconfirmed := range []bool{false, true} {
 		w := newWorld(t)
 		ann, _ := farBehind(w)
@@ -212,6 +221,7 @@ func TestALostOutboxCountsNoConfirmedMessageAsLost(t *testing.T) {
 
 // Nothing slows this catch-up, so the receipts must not wait behind it.
 func TestAMessageThatWasWrittenAsleepIsKeptBeforeTheCatchUpEnds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	w.hold = nil

@@ -28,6 +28,7 @@ func (n *node) failReads(part string) {
 }
 
 func TestSubscriptionsOutlastAFailedReadAtEveryKeeper(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	for _, k := range w.keepers {
 		k.failReads(".subscriptions")
@@ -45,6 +46,7 @@ func TestSubscriptionsOutlastAFailedReadAtEveryKeeper(t *testing.T) {
 }
 
 func TestSubscriptionsThatCannotBeReadAreCopiedFromBothSiblings(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.seats[0].failReads(".subscriptions")
 	if w.restart(0); !w.seats[0].ready() {
@@ -54,6 +56,7 @@ func TestSubscriptionsThatCannotBeReadAreCopiedFromBothSiblings(t *testing.T) {
 }
 
 func TestTheStatusNamesAChannelThatCannotBeRead(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, k := w.attached(1), w.keepers[0]
 	ann.keep("hello")
@@ -66,6 +69,7 @@ func TestTheStatusNamesAChannelThatCannotBeRead(t *testing.T) {
 }
 
 func TestKeepersThatHaveMendedTheirLogsCountAsWholeAtARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	ann.keep("welcome")
@@ -89,6 +93,7 @@ func TestKeepersThatHaveMendedTheirLogsCountAsWholeAtARestart(t *testing.T) {
 }
 
 func TestTheMachineThatAKeeperHasLeftDisturbsNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, old, moved := w.attached(1), w.keepers[2], w.newKeeper()
 	old.Node, moved.key, moved.boots = nil, old.key, 100
@@ -118,6 +123,7 @@ func (l lender) Lend(work func() error) error {
 }
 
 func TestAFullKeeperBorrowsRoomForANewList(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	k := w.keepers[0]
 	k.Node = must(engine.Open(w.now, engine.Config{

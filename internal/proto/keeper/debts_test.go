@@ -16,6 +16,7 @@ import (
 )
 
 func TestEachEndpointHasItsOwnRetries(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	cat := w.attached(1)
 	must(0, cat.subscribe("cat"))
@@ -33,6 +34,7 @@ func TestEachEndpointHasItsOwnRetries(t *testing.T) {
 }
 
 func TestRetryAfterIsHonouredThoughMoreIsWritten(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.outcomes["bob"], w.wait = push.Later, time.Minute
 	id := w.ann.keep("news")
@@ -48,6 +50,7 @@ func TestRetryAfterIsHonouredThoughMoreIsWritten(t *testing.T) {
 }
 
 func TestAPushIsTriedForHoursAndThenNoMore(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.outcomes["bob"] = push.Refused
 	w.ann.keep("news")
@@ -62,6 +65,7 @@ func TestAPushIsTriedForHoursAndThenNoMore(t *testing.T) {
 }
 
 func TestAKeepersCorrectedClockLosesNoPush(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.seats[0].skew = 5 * time.Minute
 	must(0, errors.Join(w.bob.subscribe("old"), w.bob.subscribe("bob")))
@@ -72,6 +76,7 @@ func TestAKeepersCorrectedClockLosesNoPush(t *testing.T) {
 }
 
 func TestAClockThatJumpsAheadLosesNoPush(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.pushedWithin(time.Second, w.ann.keep("first"))
 	id := w.ann.keep("it waits for the next sweep")
@@ -83,6 +88,7 @@ func TestAClockThatJumpsAheadLosesNoPush(t *testing.T) {
 }
 
 func TestVoidMessagesHideNoPushAndNoReminder(t *testing.T) {
+	t.Parallel()
 	for _, banAfter := range []time.Duration{500 * time.Millisecond, 5 * time.Second} {
 		w := newOwnedWorld(t)
 		bob, spammer := w.sleeper().phone.addr.String(), w.enter(w.newNode())
@@ -101,6 +107,7 @@ func TestVoidMessagesHideNoPushAndNoReminder(t *testing.T) {
 }
 
 func TestRefilledKeepersPushNothingOld(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	id := w.pushedWithin(time.Second, w.ann.keep("old news"))
 	w.bob.glance()
@@ -115,6 +122,7 @@ func TestRefilledKeepersPushNothingOld(t *testing.T) {
 }
 
 func TestRemindersOutlastQuickRestarts(t *testing.T) {
+	t.Parallel()
 	for _, seats := range [][]int{{0}, {2, 1, 0}, {0, 1, 2, 0}} {
 		for _, visits := range []bool{false, true} {
 			w := newPushWorld(t)
@@ -135,6 +143,7 @@ func TestRemindersOutlastQuickRestarts(t *testing.T) {
 }
 
 func TestAnAttachPushesNoOldHistory(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	cat, dan := w.join(2), member{phone: w.newNode()}
 	dan.phone.start()
@@ -156,6 +165,7 @@ func TestAnAttachPushesNoOldHistory(t *testing.T) {
 }
 
 func TestAKeeperThatStartsWithItsClockAheadLosesNoPush(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []int{1, fleet.Seats} {
 		w := newPushWorld(t)
 		w.outcomes["bob"] = push.Later
@@ -171,6 +181,7 @@ func TestAKeeperThatStartsWithItsClockAheadLosesNoPush(t *testing.T) {
 }
 
 func TestARefilledKeeperPushesNothingThatBothSiblingsFindOld(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	id := w.pushedWithin(time.Second, w.ann.keep("old news"))
 	for _, k := range w.seats {
@@ -185,6 +196,7 @@ func TestARefilledKeeperPushesNothingThatBothSiblingsFindOld(t *testing.T) {
 }
 
 func TestClocksThatWereSetBeforeARestartLoseNoPush(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.outcomes["bob"] = push.Later
 	id := w.ann.keep("news")

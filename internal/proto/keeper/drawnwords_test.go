@@ -171,6 +171,7 @@ func (a *app) check() {
 }
 
 func TestKeepersPushAsTheAppHasLastAsked(t *testing.T) {
+	t.Parallel()
 	for seed := range *wordSeeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()

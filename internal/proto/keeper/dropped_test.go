@@ -11,6 +11,7 @@ import (
 
 // Bob is in the mesh, and reads the keepers' feed in place of asking his neighbours. The ban ends that feed.
 func TestAMemberThatIsFedWhenItsFleetIsBannedGetsTheRestFromNeighbours(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.neighbour()
 	bob.phone.Sleep(w.now)

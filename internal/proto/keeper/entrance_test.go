@@ -80,6 +80,7 @@ func TestKeepersEndTheJoinsOfACrowdAndAreNotNeededAfterwards(t *testing.T) {
 }
 
 func TestANewcomerJoinsThroughMembersIfItsKeepersAreDown(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	history := ann.keep("history")
@@ -90,6 +91,7 @@ func TestANewcomerJoinsThroughMembersIfItsKeepersAreDown(t *testing.T) {
 }
 
 func TestANewcomerToASmallChannelMeetsItsMembersAtOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := w.newcomer(ann)

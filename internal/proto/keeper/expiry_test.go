@@ -9,9 +9,11 @@ import (
 )
 
 func TestExpiredMessagesFillNoQuota(t *testing.T) {
+	t.Parallel()
 	const limit = 70_000
 	for _, kind := range []string{"channel", "account", "disk"} {
 		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
 			w, limits := newWorld(t), map[string]int64{kind: limit}
 			for _, k := range w.keepers {
 				k.bytes = limits["disk"]

@@ -34,8 +34,10 @@ func (w ownedWorld) ownedHolders(id wire.ID) (count int) {
 }
 
 func TestAReplacedKeeperHandsOnAnOwnedChannel(t *testing.T) {
+	t.Parallel()
 	for _, when := range []string{"it starts with the new list", "it starts with the old list", "it restarts halfway", "a sibling is down"} {
 		t.Run(when, func(t *testing.T) {
+			t.Parallel()
 			w := newOwnedWorld(t)
 			former, first := w.keepers[2], w.list
 			bob, spammer := w.enter(w.newNode()), w.enter(w.newNode())
@@ -109,6 +111,7 @@ func TestAReplacedKeeperHandsOnAnOwnedChannel(t *testing.T) {
 
 // Only the third keeper hears of a newcomer and its message. The others learn only that its invite is revoked.
 func TestAReplacedKeeperHandsOnAMessageWhosePassIsVoid(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	former, phone := w.keepers[2], w.newNode()
 	phone.cutOff = true
@@ -148,6 +151,7 @@ func ancestry(m member, head, above wire.ID) (raws [][]byte) {
 }
 
 func TestOnlyAFormerKeeperMayHandOn(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	former, first, stranger := w.keepers[2], w.list, w.newNode()
 	former.Node = nil

@@ -25,8 +25,10 @@ func (w *world) joinFromNow() member {
 func (m member) onLink(p packet) bool { return p.from == m.phone.addr && !session.Owns(p.data) }
 
 func TestKeepersGiveAStartFromNowWithNoLink(t *testing.T) {
+	t.Parallel()
 	for name, delay := range map[string]time.Duration{"at once": 0, "after the request was held up for longer than its slack": 6 * time.Second} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			ann := w.attached(1)
 			old := ann.keep("before the join")
@@ -52,6 +54,7 @@ func TestKeepersGiveAStartFromNowWithNoLink(t *testing.T) {
 }
 
 func TestANewcomerRemembersWhichKeepersANeighbourNamed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.attached(1).keep("hello")
 	bob := w.joinFromNow()
@@ -72,6 +75,7 @@ func TestANewcomerRemembersWhichKeepersANeighbourNamed(t *testing.T) {
 }
 
 func TestANewcomerThatWakesCatchesUpBeforeItLinks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	id := w.attached(1).keep("hello")
 	bob := w.join(1)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAMessageThatComesWhileItIsGivenUpIsMarkedLate(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, author := w.attached(1), w.newNode().key
 	photo := wire.NewSolo(ann.ID(), author, wire.Nonce{1}, nil, nil)
@@ -26,6 +27,7 @@ func TestAMessageThatComesWhileItIsGivenUpIsMarkedLate(t *testing.T) {
 }
 
 func TestASyncThatAGiveUpEndsCoversWhatThatReleases(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})

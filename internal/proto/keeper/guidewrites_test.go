@@ -8,6 +8,7 @@ import (
 )
 
 func TestAFollowerStoresMirrorsThatComeOneByOneInOneWrite(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	spares := w.addSpares(5, 4*followerMbit)
 	ann := w.followers(2)[0]

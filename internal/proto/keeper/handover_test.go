@@ -22,9 +22,11 @@ func (n *node) loses(sessions bool) func(packet) bool {
 }
 
 func TestAFormerKeeperHandsOnThoughTheRetentionChanges(t *testing.T) {
+	t.Parallel()
 	for _, ages := range [][2]time.Duration{{0, 10 * time.Second}, {40 * time.Second, 40 * time.Second}, {0, time.Hour}, {time.Hour, 0}} {
 		for _, when := range []string{"while it is down", "while it leaves", "first at the leaver"} {
 			t.Run(fmt.Sprint(ages, when), func(t *testing.T) {
+				t.Parallel()
 				w := newWorld(t)
 				former, fourth := w.keepers[2], w.newKeeper()
 				fourth.start()
@@ -59,6 +61,7 @@ func TestAFormerKeeperHandsOnThoughTheRetentionChanges(t *testing.T) {
 }
 
 func TestAFormerKeeperLetsGoOfWhatTheOthersHaveTrimmed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	former, fourth := w.keepers[2], w.newKeeper()
 	fourth.start()
@@ -77,8 +80,10 @@ func TestAFormerKeeperLetsGoOfWhatTheOthersHaveTrimmed(t *testing.T) {
 
 // The hole lies under the former keeper's head, and above more expired history than one bequest names.
 func TestAFormerKeeperHandsOnTheLastCopyOfAHole(t *testing.T) {
+	t.Parallel()
 	for _, expired := range []int{1, 100} {
 		t.Run(fmt.Sprint(expired), func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			former, fourth := w.keepers[2], w.newKeeper()
 			fourth.start()

@@ -22,6 +22,7 @@ func (m *member) discardAndJoin(settings engine.Settings) {
 }
 
 func TestALeaverFindsTheKeepersAgainByAnInviteThatNamesNone(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	id := ann.keep("hello")
@@ -30,6 +31,7 @@ func TestALeaverFindsTheKeepersAgainByAnInviteThatNamesNone(t *testing.T) {
 }
 
 func TestAHalfSentMessageThatWasDiscardedDoesNotBlockARejoin(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	bob := w.join(1)
 	ann := guestOf(bob, engine.Settings{})
@@ -49,6 +51,7 @@ func TestAHalfSentMessageThatWasDiscardedDoesNotBlockARejoin(t *testing.T) {
 }
 
 func TestARecoveryDoesNotWaitForAMemberThatWasBannedWhileAway(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob, spammer := w.enter(w.newNode()), w.enter(w.newNode())
 	bob.keep("one")
@@ -66,6 +69,7 @@ func TestARecoveryDoesNotWaitForAMemberThatWasBannedWhileAway(t *testing.T) {
 }
 
 func TestALinkedMemberIsToldOfARefusalAtOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("welcome")
@@ -80,6 +84,7 @@ func TestALinkedMemberIsToldOfARefusalAtOnce(t *testing.T) {
 }
 
 func TestAMemberThatIsBannedWhileAwayStaysOnTheRoll(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob, cat := w.enter(w.newNode()), w.enter(w.newNode())
 	w.sleep(cat)

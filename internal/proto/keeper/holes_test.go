@@ -59,6 +59,7 @@ func (m member) giveUp(id wire.ID) {
 }
 
 func TestKeepersPassAMissingMessageOnlyOnAMembersWord(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	cat := w.attached(1)
 	w.run(time.Minute)
@@ -89,6 +90,7 @@ func TestKeepersPassAMissingMessageOnlyOnAMembersWord(t *testing.T) {
 }
 
 func TestASoleAuthorThatHasTrimmedIsKeptInShortWakes(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{40, 1500} { // the second leaves more than a keeper can park
 		w := newWorld(t)
 		ann, bob := w.attached(1), w.attached(1)
@@ -157,6 +159,7 @@ func skippedHole(w *world) (holder member, ids []wire.ID) {
 }
 
 func TestAVisitorFillsTheKeepersHoles(t *testing.T) {
+	t.Parallel()
 	for _, age := range []time.Duration{0, time.Hour} {
 		w := newWorld(t)
 		w.change(func(l *fleet.List) { l.Policy.RetainAge = age })
@@ -178,6 +181,7 @@ func TestAVisitorFillsTheKeepersHoles(t *testing.T) {
 }
 
 func TestAMessageIsKeptOnlyWithThePastThatItsAuthorHolds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	bob, ids := skippedHole(w)
 	bob.phone.Wake(w.now)
@@ -187,6 +191,7 @@ func TestAMessageIsKeptOnlyWithThePastThatItsAuthorHolds(t *testing.T) {
 }
 
 func TestAReaderGivesNothingUpOnTheKeepersWord(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob, cy := w.attached(1), w.attached(1), w.attached(1)
 	cy.configure(func(s *engine.Settings) { s.RetainAge = time.Hour })
@@ -203,6 +208,7 @@ func TestAReaderGivesNothingUpOnTheKeepersWord(t *testing.T) {
 }
 
 func TestARefillPassesNothingThatASiblingHasLostToDamage(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 400_000 }) // so that segments close early
 	ann := w.attached(1)
@@ -234,6 +240,7 @@ func TestARefillPassesNothingThatASiblingHasLostToDamage(t *testing.T) {
 }
 
 func TestKeepersPassAGapThatHoldsUpOnlyAPackedCopy(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	bob := w.attached(1)
 	hello := bob.Bundle(bob.keep("hello"))
@@ -257,6 +264,7 @@ func TestKeepersPassAGapThatHoldsUpOnlyAPackedCopy(t *testing.T) {
 }
 
 func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	w.run(time.Minute)
@@ -289,6 +297,7 @@ func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
 }
 
 func TestAnAuthorIsToldIfAQuotaKeepsItFromFillingAHole(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	bob, _ := skippedHole(w)
 	id := bob.send("anyone there?")
@@ -303,6 +312,7 @@ func TestAnAuthorIsToldIfAQuotaKeepsItFromFillingAHole(t *testing.T) {
 }
 
 func TestALowHeadThatKeepersHaveOnlyParkedIsNotTakenForGiven(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	cat := w.attached(1)
 	w.run(time.Minute)

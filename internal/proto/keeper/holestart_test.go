@@ -12,6 +12,7 @@ import (
 // The photo is written after Bob's join. The keepers have passed it by the time that he first meets them, as on the word
 // of a member that has trimmed it. They get it afterwards.
 func TestAKeepersHoleIsNoPartOfANewcomersStart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	welcome := ann.keep("welcome")

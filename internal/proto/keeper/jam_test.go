@@ -10,6 +10,7 @@ import (
 )
 
 func TestAKeeperCatchesUpThoughItsLinksBringNoBundles(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	w.within(30*time.Second, "Ann's links to the keepers", func() bool { return len(ann.Status().Neighbours) > 0 })
@@ -27,6 +28,7 @@ func TestAKeeperCatchesUpThoughItsLinksBringNoBundles(t *testing.T) {
 }
 
 func TestDepositsWaitForNoPackingWhileNoPhoneIsLinked(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	w.run(30 * time.Second)

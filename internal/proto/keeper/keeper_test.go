@@ -15,6 +15,7 @@ import (
 )
 
 func TestAdmission(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.Revoked = []string{"gone"} })
 	one := w.pass(fleet.Admission{Account: "one", Channels: 1})
@@ -43,11 +44,13 @@ func TestAdmission(t *testing.T) {
 }
 
 func TestFullQuotaRefusesByEveryWayAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	for name, raise := range map[string]func(*world, member){
 		"by the list": func(w *world, _ member) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 0 }) },
 		"by a pass":   func(w *world, ann member) { must(0, ann.attach(w.pass(fleet.Admission{Account: "large"}))) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w, admission := newWorld(t), fleet.Admission{Account: "small"}
 			if name == "by a pass" {
 				admission.Bytes = 50_000
@@ -71,6 +74,7 @@ func TestFullQuotaRefusesByEveryWayAndLosesNothing(t *testing.T) {
 }
 
 func TestChannelThatWasAdmittedByTwoReachesTheThird(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.keepers[2].Node = nil
 	ann := w.attached(1)
@@ -83,6 +87,7 @@ func TestChannelThatWasAdmittedByTwoReachesTheThird(t *testing.T) {
 }
 
 func TestKeepersTakeTheHistoryOfALastLeaver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
 	id := ann.send("before the fleet")
@@ -94,6 +99,7 @@ func TestKeepersTakeTheHistoryOfALastLeaver(t *testing.T) {
 }
 
 func TestDrainedKeeperDeletesItsCopyAndForwardsPhones(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, old := w.attached(1), w.keepers
 	id := ann.keep("hello")
@@ -114,6 +120,7 @@ func TestDrainedKeeperDeletesItsCopyAndForwardsPhones(t *testing.T) {
 }
 
 func TestWipedKeeperRefillsWhatRetentionHasLeft(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 })
 	ann := w.attached(1)
@@ -130,6 +137,7 @@ func TestWipedKeeperRefillsWhatRetentionHasLeft(t *testing.T) {
 }
 
 func TestFolderOfAPhoneOrOfAnotherFleetIsRefused(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	other := fleet.Found(w.list.Keepers)
 	must(0, other.Sign(w.keepers[0].key))
@@ -141,6 +149,7 @@ func TestFolderOfAPhoneOrOfAnotherFleetIsRefused(t *testing.T) {
 }
 
 func TestRecoveryDoesNotWaitForAReplacedKeeper(t *testing.T) {
+	t.Parallel()
 	for _, runsOn := range []bool{false, true} {
 		w := newWorld(t)
 		ann, old := w.attached(1), w.keepers[1]
@@ -167,6 +176,7 @@ func TestRecoveryDoesNotWaitForAReplacedKeeper(t *testing.T) {
 }
 
 func TestSiblingsLinkOnlyInAChannelThatHasAPhone(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	_ = w.keepers[0].keeper.AdmitTicket(fleet.Ticket{Secret: secret(1), Token: w.pass(fleet.Admission{Account: "app"}).Token})
 	links := func() int { return len(w.keepers[1].Channel(secret(1).Channel()).Status().Neighbours) }
@@ -181,6 +191,7 @@ func TestSiblingsLinkOnlyInAChannelThatHasAPhone(t *testing.T) {
 }
 
 func TestAKeeperThatHandsOnManyChannelsTakesNewOnesMeanwhile(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	token := w.pass(fleet.Admission{Account: "app"}).Token
 	for room := range 1000 {
@@ -208,6 +219,7 @@ func TestAKeeperThatHandsOnManyChannelsTakesNewOnesMeanwhile(t *testing.T) {
 }
 
 func TestAChannelMovesToItsSecondPassOnceTheFirstIsRevoked(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	must(0, ann.attach(w.pass(fleet.Admission{Account: "new", Channels: 1, Expires: w.wall().Add(time.Minute)})))
@@ -221,6 +233,7 @@ func TestAChannelMovesToItsSecondPassOnceTheFirstIsRevoked(t *testing.T) {
 }
 
 func TestKeepersThatHaveRefilledStillNameHistoryThatHasExpired(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	w.run(15 * time.Second)

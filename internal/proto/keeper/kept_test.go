@@ -9,6 +9,7 @@ import (
 )
 
 func TestAMessageStaysKeptOnceTheKeepersPassALaterGap(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	greeting := bob.keep("hello")
@@ -21,6 +22,7 @@ func TestAMessageStaysKeptOnceTheKeepersPassALaterGap(t *testing.T) {
 }
 
 func TestKeptIsStoredWhenThePhoneSleeps(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("one")
@@ -33,6 +35,7 @@ func TestKeptIsStoredWhenThePhoneSleeps(t *testing.T) {
 }
 
 func TestARegainedMessageStaysKeptOverARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("one")
@@ -54,6 +57,7 @@ func TestARegainedMessageStaysKeptOverARestart(t *testing.T) {
 }
 
 func TestKeptEndsOnceAMemberLearnsOfALoss(t *testing.T) {
+	t.Parallel()
 	for _, looks := range []bool{false, true} {
 		w := newWorld(t)
 		ann := w.attached(1)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAKeeperThatHasASubscriptionFromASiblingPushesNoOldHistory(t *testing.T) {
+	t.Parallel()
 	for seat := range fleet.Seats {
 		w := newPushWorld(t)
 		cat, dan := w.join(2), member{phone: w.newNode()}

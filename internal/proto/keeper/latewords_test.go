@@ -34,6 +34,7 @@ func (m member) unsubscribeAllOffline() {
 }
 
 func TestAFolderThatHasSubscribedElsewhereEndsOnlyItsOwnPushes(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	tablet := w.tablet()
 	elsewhere := tablet.phone.join(2)
@@ -42,6 +43,7 @@ func TestAFolderThatHasSubscribedElsewhereEndsOnlyItsOwnPushes(t *testing.T) {
 }
 
 func TestALateEndForTheKeySparesLaterSubscriptions(t *testing.T) {
+	t.Parallel()
 	for _, end := range []func(member){func(m member) { m.subscribeOffline("") }, member.unsubscribeAllOffline} {
 		w := newPushWorld(t)
 		tablet := w.tablet()
@@ -55,6 +57,7 @@ func TestALateEndForTheKeySparesLaterSubscriptions(t *testing.T) {
 }
 
 func TestAnEndForTheKeyOutlastsTheNextSubscription(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	tablet := w.tablet()
 	tablet.unsubscribeAllOffline()
@@ -68,6 +71,7 @@ func TestAnEndForTheKeyOutlastsTheNextSubscription(t *testing.T) {
 }
 
 func TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	tablet := w.tablet()
 	tablet.phone.skew = -time.Hour
@@ -77,6 +81,7 @@ func TestAnEndForTheKeyNeedsNoClockWhileItsCallWaits(t *testing.T) {
 }
 
 func TestAnEndForTheKeyIsOwedUntilTheKeepersHaveIt(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(member){
 		"a restart": func(m member) { m.reopened() },
 		"a refusal": func(m member) { m.subscribeOffline("elsewhere") },
@@ -84,6 +89,7 @@ func TestAnEndForTheKeyIsOwedUntilTheKeepersHaveIt(t *testing.T) {
 		"a rejoin":  func(m member) { m.throwAway(); m.phone.join(1).subscribeOffline("tablet") },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newPushWorld(t)
 			tablet := w.tablet()
 			tablet.unsubscribeAllOffline()
@@ -97,6 +103,7 @@ func TestAnEndForTheKeyIsOwedUntilTheKeepersHaveIt(t *testing.T) {
 }
 
 func TestAResumeCountsFromItsCallAcrossARestart(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.pause(true)
 	w.bob.phone.cutOff = true
@@ -113,12 +120,14 @@ func TestAResumeCountsFromItsCallAcrossARestart(t *testing.T) {
 }
 
 func TestAnOldFolderTellsOfItsPauseAndKeepsALaterEndpoint(t *testing.T) {
+	t.Parallel()
 	for name, since := range map[string]func(member){
 		"paused": func(m member) { m.pause(true) },
 		"copied": func(m member) { m.pause(true) },
 		"moved":  func(m member) { must(0, m.subscribe("bob")) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newPushWorld(t)
 			if name == "moved" {
 				must(0, w.bob.subscribe("old"))
@@ -138,6 +147,7 @@ func TestAnOldFolderTellsOfItsPauseAndKeepsALaterEndpoint(t *testing.T) {
 }
 
 func TestAFarewellOutlastsASubscriptionThatNoKeeperGot(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.cutOff = true
 	w.bob.throwAway()
@@ -152,6 +162,7 @@ func TestAFarewellOutlastsASubscriptionThatNoKeeperGot(t *testing.T) {
 }
 
 func TestAPauseMutesOnlyOnceItIsStored(t *testing.T) {
+	t.Parallel()
 	for _, killed := range []bool{true, false} {
 		w := newPushWorld(t)
 		w.bob.phone.disk.SetFull(true)
@@ -170,6 +181,7 @@ func TestAPauseMutesOnlyOnceItIsStored(t *testing.T) {
 }
 
 func TestKeepersWithNoGatewayStillTakeAnEndOrAResume(t *testing.T) {
+	t.Parallel()
 	for _, resumes := range []bool{true, false} {
 		w := newPushWorld(t)
 		restartWith := func(g push.Gateway) {
@@ -193,6 +205,7 @@ func TestKeepersWithNoGatewayStillTakeAnEndOrAResume(t *testing.T) {
 }
 
 func TestABackupHasTheFarewells(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.throwAway()
 	found, snapshot := false, must(w.bob.phone.Snapshot())
@@ -206,6 +219,7 @@ func TestABackupHasTheFarewells(t *testing.T) {
 }
 
 func TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription(t *testing.T) {
+	t.Parallel()
 	for _, subscribes := range []bool{true, false} {
 		w := newPushWorld(t)
 		settings := must(folder.PeekSettings(w.bob.phone.disk, w.bob.ID()))
@@ -227,6 +241,7 @@ func TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription(t *testing.T) {
 }
 
 func TestARefusedEndpointLeavesAPendingOneOwed(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	must(0, w.bob.subscribe("old"))
 	w.bob.subscribeOffline("bob", "elsewhere", "elsewhere")
@@ -238,6 +253,7 @@ func TestARefusedEndpointLeavesAPendingOneOwed(t *testing.T) {
 }
 
 func TestAnyNumberOfRefusalsLeavesAPendingEndpointOwed(t *testing.T) {
+	t.Parallel()
 	for _, refusals := range []int{2, 30} {
 		w := newPushWorld(t)
 		must(0, w.bob.subscribe("old"))
@@ -253,6 +269,7 @@ func TestAnyNumberOfRefusalsLeavesAPendingEndpointOwed(t *testing.T) {
 }
 
 func TestAFarewellWaitsForNoSubscriptionThatCannotBeOffered(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.throwAway()
 	again := w.bob.phone.join(1)
@@ -266,6 +283,7 @@ func TestAFarewellWaitsForNoSubscriptionThatCannotBeOffered(t *testing.T) {
 }
 
 func TestAResumeCountsOnlyOnceItIsStored(t *testing.T) {
+	t.Parallel()
 	for _, killed := range []bool{true, false} {
 		w := newPushWorld(t)
 		w.bob.pause(true)
@@ -283,6 +301,7 @@ func TestAResumeCountsOnlyOnceItIsStored(t *testing.T) {
 }
 
 func TestANodeThatIsOpenedAsleepSendsNoResume(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.pause(true)
 	w.bob.phone.cutOff = true
@@ -295,6 +314,7 @@ func TestANodeThatIsOpenedAsleepSendsNoResume(t *testing.T) {
 }
 
 func TestANewcomerOwesItsSubscriptionBeforeItHasMetTheKeepers(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	cat := member{phone: w.newNode()}
 	cat.phone.start()
@@ -313,6 +333,7 @@ func TestANewcomerOwesItsSubscriptionBeforeItHasMetTheKeepers(t *testing.T) {
 }
 
 func TestANewcomerOwesItsSubscriptionWhileItMayYetHearOfAFleet(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	cat, dan := w.join(2), member{phone: w.newNode()}
 	dan.phone.start()
@@ -327,9 +348,11 @@ func TestANewcomerOwesItsSubscriptionWhileItMayYetHearOfAFleet(t *testing.T) {
 }
 
 func TestARestoredFolderPausesAndResumesALaterSubscription(t *testing.T) {
+	t.Parallel()
 	for _, remembered := range []string{"", "old"} {
 		for _, third := range []string{"sound", "stale", "dead"} {
 			t.Run(remembered+" "+third, func(t *testing.T) {
+				t.Parallel()
 				w := newPushWorld(t)
 				must(0, w.bob.subscribe(remembered))
 				w.run(time.Second)
@@ -354,6 +377,7 @@ func TestARestoredFolderPausesAndResumesALaterSubscription(t *testing.T) {
 }
 
 func TestARestoredFolderEndsALaterPauseAndRevivesNoEndedSubscription(t *testing.T) {
+	t.Parallel()
 	for _, ended := range []bool{false, true} {
 		w := newPushWorld(t)
 		must(0, w.bob.subscribe(""))

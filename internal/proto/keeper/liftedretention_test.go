@@ -9,6 +9,7 @@ import (
 )
 
 func TestNewKeepersNameAnExpiredHeadOnceRetentionIsLifted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAKeeperRefillsAChannelThatHasBannedItsFleet(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	for range 30 { // more than a poll brings
 		w.mod.keep(strings.Repeat("a", 5000))
@@ -22,6 +23,7 @@ func TestAKeeperRefillsAChannelThatHasBannedItsFleet(t *testing.T) {
 }
 
 func TestAKeeperThatLinksForRecordsGivesABannedMemberNothing(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	spammer, k := w.sleeper(), w.keepers[0]
 	k.cutOff = true

@@ -22,6 +22,7 @@ func halfAttached(w *world) member {
 }
 
 func TestNoPhoneAdoptsAFleetOfWhichOneKeeperHasTheChannel(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := halfAttached(w)
 	w.keepers[0].start()
@@ -37,6 +38,7 @@ func TestNoPhoneAdoptsAFleetOfWhichOneKeeperHasTheChannel(t *testing.T) {
 }
 
 func TestAKeeperThatRestartsAloneLinksInAChannelThatWasAttached(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	id := ann.keep("hello")

@@ -11,6 +11,7 @@ import (
 
 // A visitor sends a long page to one keeper at a time, and its key decides which is first.
 func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	var visitors [fleet.Seats]*member

@@ -33,6 +33,7 @@ func (m member) callIn() (linked bool) {
 }
 
 func TestRecordsBehindLongOnesGetThroughAVisit(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	w.mod.phone.Sleep(w.now)

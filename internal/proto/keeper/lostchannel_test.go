@@ -14,11 +14,13 @@ import (
 
 // Only a neighbour names the head, so no look waits for it.
 func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
+	t.Parallel()
 	for name, refuse := range map[string]func(*world){
 		"quota": func(w *world) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 }) },
 		"loss":  (*world).loseAll,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			ann := w.attached(1)
 			ann.configure(func(s *engine.Settings) { s.RetainAge = time.Second })
@@ -46,6 +48,7 @@ func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
 }
 
 func TestVisitorsAreToldOfATrimmedHeadUnderTheKeepersFloor(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	short := engine.Settings{RetainAge: time.Second}
@@ -71,6 +74,7 @@ func TestVisitorsAreToldOfATrimmedHeadUnderTheKeepersFloor(t *testing.T) {
 }
 
 func TestAHeadIsGivenAgainAfterALoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})

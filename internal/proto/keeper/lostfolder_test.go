@@ -8,6 +8,7 @@ import (
 // Keepers cannot tell a reinstalled app from a second device, whose calls must not end the first one's pushes.
 // So only UnsubscribeAll ends those of a lost folder.
 func TestOnlyUnsubscribeAllEndsTheSubscriptionOfALostFolder(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		call  func(member)
 		posts int

@@ -13,8 +13,10 @@ import (
 // Bob's offline messages are lower than the expired head, and continue a chain of his that has expired. The cut that a
 // refilling keeper gets must hide none of them, whether they reach the fleet before or after the refills.
 func TestTheCutOfExpiredHistoryHidesNoLongOfflineBranch(t *testing.T) {
+	t.Parallel()
 	for _, keptFirst := range []bool{true, false} {
 		t.Run(fmt.Sprint("kept before the refills: ", keptFirst), func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			ann, bob := w.attached(1), w.attached(1)
 			bob.keep("an old line of his")

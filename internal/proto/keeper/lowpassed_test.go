@@ -10,6 +10,7 @@ import (
 
 // Cay is behind, so her photo lies under the newcomers' starts. If there are three, each takes the others' doubt for a sign of old history.
 func TestAVisitorFromNowGetsALateMessageUnderItsStart(t *testing.T) {
+	t.Parallel()
 	for _, newcomers := range []int{1, 3} {
 		warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 			cay := w.attached(1)

@@ -26,6 +26,7 @@ func (w pushWorld) mentionCrowds() {
 }
 
 func TestAnEndpointThatFailsHoldsUpNoOtherMentionInABusyChannel(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	cat, cats := w.attached(1), push.Target{Endpoint: "cat"}.OnlyMentions().Endpoint
 	must(0, cat.subscribeToMentions("cat"))
@@ -40,6 +41,7 @@ func TestAnEndpointThatFailsHoldsUpNoOtherMentionInABusyChannel(t *testing.T) {
 }
 
 func TestAKeeperThatRestartsInABusyChannelPushesOnlyWhatIsOwed(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	pushed := w.mentionBob()
 	w.expectMentions(pushed)
@@ -53,6 +55,7 @@ func TestAKeeperThatRestartsInABusyChannelPushesOnlyWhatIsOwed(t *testing.T) {
 }
 
 func TestAWaitingMentionIsPushedAlthoughRetentionHasTrimmedIt(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 })
 	w.outcomes[bobsMentions] = push.Later

@@ -46,6 +46,7 @@ func (w pushWorld) expectMentions(ids ...wire.ID) {
 }
 
 func TestEachMentionIsPushedOnceAndNothingElse(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	var ids []wire.ID
 	for range 20 {
@@ -61,6 +62,7 @@ func TestEachMentionIsPushedOnceAndNothingElse(t *testing.T) {
 }
 
 func TestAMentionThatBringsNoVisitIsRepeatedFiveTimes(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	if w.expectMentions(w.mentionBob()); w.posts != 6 {
 		t.Errorf("%d posts", w.posts)
@@ -68,6 +70,7 @@ func TestAMentionThatBringsNoVisitIsRepeatedFiveTimes(t *testing.T) {
 }
 
 func TestMentionsOutlastTheKeepersThatWereToPushThem(t *testing.T) {
+	t.Parallel()
 	inTurn := func(fault func(*node)) func(pushWorld) {
 		return func(w pushWorld) {
 			for _, k := range w.seats {
@@ -84,6 +87,7 @@ func TestMentionsOutlastTheKeepersThatWereToPushThem(t *testing.T) {
 		"all restart together": func(w pushWorld) { w.seats[0].start(); w.seats[1].start(); w.seats[2].start() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newMentionWorld(t)
 			w.outcomes[bobsMentions] = push.Later
 			first, second := w.mentionBob(), w.mentionBob()
@@ -97,8 +101,10 @@ func TestMentionsOutlastTheKeepersThatWereToPushThem(t *testing.T) {
 }
 
 func TestAKeeperThatReturnsRepeatsNoMentionAndPushesNoEarlierOne(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*node){"restart": (*node).start, "wipe": (*node).wipe} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newPushWorld(t)
 			must(0, w.bob.subscribe(""))
 			w.mentionBob()
@@ -119,6 +125,7 @@ func TestAKeeperThatReturnsRepeatsNoMentionAndPushesNoEarlierOne(t *testing.T) {
 }
 
 func TestAWipedKeeperPushesNoMentionThatIsOverAnHourOld(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	id := w.mentionBob()
 	w.run(61 * time.Minute)
@@ -130,6 +137,7 @@ func TestAWipedKeeperPushesNoMentionThatIsOverAnHourOld(t *testing.T) {
 }
 
 func TestASiblingPushesAMentionIfTheFirstKeeperCannotReachTheGateway(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	w.world.gateway = unreachable{w.gateway}
 	w.restart(0)
@@ -143,6 +151,7 @@ type unreachable struct{ *gateway }
 func (unreachable) Post(push.Push) push.Result { return push.Result{Outcome: push.Unanswered} }
 
 func TestAReinstalledAppGetsTheMentionsThatItsEndpointWasOwed(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	w.outcomes[bobsMentions] = push.Later
 	id := w.mentionBob()
@@ -156,6 +165,7 @@ func TestAReinstalledAppGetsTheMentionsThatItsEndpointWasOwed(t *testing.T) {
 }
 
 func TestNoMentionIsPushedAfterTheSubscriptionsEnd(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	w.outcomes[bobsMentions] = push.Later
 	w.mentionBob()
@@ -166,6 +176,7 @@ func TestNoMentionIsPushedAfterTheSubscriptionsEnd(t *testing.T) {
 }
 
 func TestMentionsInALongBurstAreAllPushed(t *testing.T) {
+	t.Parallel()
 	w := newMentionWorld(t)
 	var ids []wire.ID
 	for i := range 700 {

@@ -96,6 +96,7 @@ func (w *world) reaches(d time.Duration, id wire.ID, members ...member) {
 }
 
 func TestMirrorsComeWithTheLoadServeSleepersAndGoAfterIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	spares, ann, channel := w.addSpares(3, 2), w.attached(1), secret(1).Channel()
 	var sleepers []member
@@ -156,6 +157,7 @@ func TestMirrorsComeWithTheLoadServeSleepersAndGoAfterIt(t *testing.T) {
 }
 
 func TestFollowersNeedNoLinksAndOutliveTheirMirrors(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	spares, channel := w.addSpares(5, 2*followerMbit), secret(1).Channel()
 	members := w.followers(10)
@@ -178,6 +180,7 @@ func TestFollowersNeedNoLinksAndOutliveTheirMirrors(t *testing.T) {
 }
 
 func TestEphemeralMessagesPassBetweenFollowersAndTheMesh(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.addSpares(5, 2*followerMbit)
 	members := w.followers(8)
@@ -199,6 +202,7 @@ func TestEphemeralMessagesPassBetweenFollowersAndTheMesh(t *testing.T) {
 }
 
 func TestFollowersBeyondTheBudgetUseTheMeshAndMeteredOnesAreTheLast(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.addSpares(0, followerMbit)
 	members := w.followers(12)
@@ -231,6 +235,7 @@ func TestFollowersBeyondTheBudgetUseTheMeshAndMeteredOnesAreTheLast(t *testing.T
 }
 
 func TestTheFollowersOfOneQuietChannelLeaveRoomForThoseOfAnother(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.addSpares(0, 2*followerMbit) // each channel's followers reserve under half of that, and all together far more
 	var all []member
@@ -244,6 +249,7 @@ func TestTheFollowersOfOneQuietChannelLeaveRoomForThoseOfAnother(t *testing.T) {
 }
 
 func TestAFollowerStaysOneForAsLongAsItIsAwake(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.addSpares(2, 2*followerMbit)
 	members := w.followers(3)
@@ -257,6 +263,7 @@ func TestAFollowerStaysOneForAsLongAsItIsAwake(t *testing.T) {
 }
 
 func TestFollowersFindEachOtherWhenTheFleetDies(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.addSpares(3, 2*followerMbit)
 	members := w.followers(8)
@@ -286,6 +293,7 @@ func ownedCrowd(t *testing.T) (w ownedWorld, mirrors []*node, members []member) 
 }
 
 func TestAMirrorSendsABannedFollowerNothingThatFollowsItsBan(t *testing.T) {
+	t.Parallel()
 	w, _, members := ownedCrowd(t)
 	for len(members) > 1 {
 		banned, key := members[0], members[0].phone.Key()
@@ -304,6 +312,7 @@ func TestAMirrorSendsABannedFollowerNothingThatFollowsItsBan(t *testing.T) {
 }
 
 func TestAMirrorThatIsCutOffFromTheSeatsStopsServing(t *testing.T) {
+	t.Parallel()
 	w, mirrors, _ := ownedCrowd(t)
 	seat := func(addr netip.AddrPort) bool {
 		return slices.ContainsFunc(w.keepers[:fleet.Seats], func(k *node) bool { return k.addr == addr })
@@ -319,6 +328,7 @@ func TestAMirrorThatIsCutOffFromTheSeatsStopsServing(t *testing.T) {
 }
 
 func TestMirrorsEraseWhatTheSeatsHaveRedactedOrTrimmed(t *testing.T) {
+	t.Parallel()
 	w, mirrors, members := ownedCrowd(t)
 	holders := func(b *wire.Bundle) int {
 		return len(slices.DeleteFunc(slices.Clone(mirrors), func(k *node) bool { return !bytes.Contains(k.mirrored(w.mod.ID()), b.Messages[0].Payload) }))

@@ -83,6 +83,7 @@ func (w *world) hide(phone *node) {
 }
 
 func TestAKeeperIsNoHeirWhileAMemberHasNotHeardOfIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
 	bob := guestOf(ann, engine.Settings{})
@@ -99,6 +100,7 @@ func TestAKeeperIsNoHeirWhileAMemberHasNotHeardOfIt(t *testing.T) {
 
 // Bob and Cat never meet, so each has only the keepers' word that the other knows them.
 func TestAKeeperIsAnHeirOnceAllHaveHeardOfIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})
@@ -111,6 +113,7 @@ func TestAKeeperIsAnHeirOnceAllHaveHeardOfIt(t *testing.T) {
 }
 
 func TestAVisitorTellsAnAbsentMemberOfTheFleet(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
 		bob := guestOf(ann, engine.Settings{})
@@ -132,6 +135,7 @@ func TestAVisitorTellsAnAbsentMemberOfTheFleet(t *testing.T) {
 }
 
 func TestAVanishedMemberCostsEverFewerLinks(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
 		guestOf(ann, engine.Settings{}).phone.Node = nil
@@ -153,6 +157,7 @@ func TestAVanishedMemberCostsEverFewerLinks(t *testing.T) {
 }
 
 func TestTheKeepersOfACrowdEndTheNeedToTellOfThem(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
 	w.sleep(guestOf(ann, engine.Settings{}), ann)
@@ -169,6 +174,7 @@ func TestTheKeepersOfACrowdEndTheNeedToTellOfThem(t *testing.T) {
 }
 
 func TestAVisitorGetsWhatTheKeepersRefuse(t *testing.T) {
+	t.Parallel()
 	for name, refuse := range map[string]func(*world){
 		"quota":   func(w *world) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 }) },
 		"revoked": func(w *world) { w.change(func(l *fleet.List) { l.Policy.Revoked = []string{"app"} }) },
@@ -179,6 +185,7 @@ func TestAVisitorGetsWhatTheKeepersRefuse(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 				ann := w.attached(1)
 				bob, cat := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})
@@ -227,6 +234,7 @@ func (w *world) pastRetention(his engine.Settings) (ann, bob member, old, news w
 }
 
 func TestAHolderThatOnlySyncsServesASearch(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{10 * time.Second, 12 * time.Minute} {
 		warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 			ann, bob, old, _ := w.pastRetention(engine.Settings{})
@@ -240,8 +248,10 @@ func TestAHolderThatOnlySyncsServesASearch(t *testing.T) {
 }
 
 func TestBriefWakesAddUpToASearch(t *testing.T) {
+	t.Parallel()
 	for name, his := range map[string]engine.Settings{"report": {}, "lapse": {GiveUpAfter: time.Second}, "retention": {RetainAge: time.Hour}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 				_, bob, _, news := w.pastRetention(his)
 				wakes := 1
@@ -259,6 +269,7 @@ func TestBriefWakesAddUpToASearch(t *testing.T) {
 }
 
 func TestAReportOutlastsAStartAndCostsEverFewerLinks(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann, bob, _, news := w.pastRetention(engine.Settings{})
 		links := 0
@@ -280,6 +291,7 @@ func TestAReportOutlastsAStartAndCostsEverFewerLinks(t *testing.T) {
 }
 
 func TestAVisitorGetsALateMessageThatIsNoHead(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.attached(1)
 		ann.keep("welcome")
@@ -314,6 +326,7 @@ func TestAVisitorGetsALateMessageThatIsNoHead(t *testing.T) {
 }
 
 func TestAVisitorFetchesALowBranchInFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("welcome")
@@ -343,6 +356,7 @@ func TestAVisitorFetchesALowBranchInFewRoundTrips(t *testing.T) {
 }
 
 func TestKeepersSummonAnHeir(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		w.change(func(l *fleet.List) { l.Policy.RetainAge = time.Hour })
 		ann := w.attached(1)
@@ -358,6 +372,7 @@ func TestKeepersSummonAnHeir(t *testing.T) {
 }
 
 func TestALeaverThatOnlySyncsHandsOver(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.attached(1)
 		w.sleep(guestOf(ann, engine.Settings{}), ann)
@@ -374,6 +389,7 @@ func TestALeaverThatOnlySyncsHandsOver(t *testing.T) {
 }
 
 func TestAVisitorTrimsWhatItHasPacked(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		bob := w.attached(1)
 		ann := guestOf(bob, engine.Settings{RetainAge: 20 * time.Second})

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnInviteLeadsOnFromKeepersThatHaveLostTheirSeats(t *testing.T) {
+	t.Parallel()
 	for _, owned := range []bool{false, true} {
 		w := newOwnedWorld(t)
 		ann, invite := w.mod, engine.Settings{Secret: w.ownership.Secret(), Owned: w.ownership}

@@ -74,6 +74,7 @@ func (w *world) crowded() (last wire.ChannelID) {
 }
 
 func TestAKeeperServesAChannelThatIsAskedForBeforeItHasOpenedTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	id := w.crowded()
 	k := w.keepers[0].startSlowly()
@@ -95,6 +96,7 @@ func TestAKeeperServesAChannelThatIsAskedForBeforeItHasOpenedTheOthers(t *testin
 
 // The message is on the first two keepers. The second then goes back to an old disk, while the first has yet to open the channel.
 func TestNoSiblingCountsOnWhatAKeeperHasYetToOpen(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("old news")
@@ -119,6 +121,7 @@ func TestNoSiblingCountsOnWhatAKeeperHasYetToOpen(t *testing.T) {
 
 // The message is on the first two keepers. The first loses its log and the second its whole disk, so nobody may vouch for the channel.
 func TestALossThatAKeeperFindsAfterItsStartCountsAsOneFoundBefore(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{".log", "channels/"} {
 		w := newWorld(t)
 		ann := w.attached(1)
@@ -144,6 +147,7 @@ func TestALossThatAKeeperFindsAfterItsStartCountsAsOneFoundBefore(t *testing.T) 
 }
 
 func TestAFullAccountGetsNoRoomFromARestart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	pass, ann := w.pass(fleet.Admission{Account: "app", Bytes: 42 * 32 << 10}), w.join(1)
 	must(0, ann.attach(pass))
@@ -173,6 +177,7 @@ func TestAFullAccountGetsNoRoomFromARestart(t *testing.T) {
 }
 
 func TestAMessageUnderAQuotaIsKeptOnceAllChannelsAreCounted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
 	must(0, ann.attach(w.pass(fleet.Admission{Account: "app", Bytes: 1 << 30})))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestTheStatusOfAVisitorSaysWhoAnswersAndHowFarBehindItIs(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)
 	var last engine.Status // as an app that follows the events has it

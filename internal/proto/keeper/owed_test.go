@@ -34,6 +34,7 @@ func (w *world) lose(seed uint64, share float64) {
 }
 
 func TestALeaverHandsOnItsRecords(t *testing.T) {
+	t.Parallel()
 	w := newUnattachedWorld(t)
 	bob := w.neighbour()
 	w.mod.phone.cutOff = true
@@ -48,6 +49,7 @@ func TestALeaverHandsOnItsRecords(t *testing.T) {
 }
 
 func TestARecordIsOwedAcrossARestartUntilOthersHaveIt(t *testing.T) {
+	t.Parallel()
 	for _, w := range []ownedWorld{newUnattachedWorld(t), newOwnedWorld(t)} {
 		bob := w.neighbour()
 		w.mod.phone.cutOff = true
@@ -70,6 +72,7 @@ func TestARecordIsOwedAcrossARestartUntilOthersHaveIt(t *testing.T) {
 }
 
 func TestASyncEndsOnlyOnceTheEndOfAMuteCounts(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	w.setRole(bob.phone.Key(), record.Reader)
@@ -86,6 +89,7 @@ func TestASyncEndsOnlyOnceTheEndOfAMuteCounts(t *testing.T) {
 }
 
 func TestAMutedWriterLearnsThatItsMessageIsVoidBeforeItIsConfirmed(t *testing.T) {
+	t.Parallel()
 	w := newUnattachedWorld(t)
 	bob := w.neighbour()
 	for seed := range uint64(30) {

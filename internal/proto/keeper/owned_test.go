@@ -91,6 +91,7 @@ func (m member) visit() {
 }
 
 func TestAVisitBringsRecordsAndPassesWithNoMesh(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	cat, spammer := w.enter(w.newNode()), w.enter(w.newNode())
@@ -108,6 +109,7 @@ func TestAVisitBringsRecordsAndPassesWithNoMesh(t *testing.T) {
 }
 
 func TestABannedSleeperGetsOnlyItsBan(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob, spammer := w.sleeper(), w.sleeper()
 	w.setRole(spammer.phone.Key(), record.None)
@@ -123,6 +125,7 @@ func TestABannedSleeperGetsOnlyItsBan(t *testing.T) {
 }
 
 func TestABanThatIsSignedAsleepOrOnAVisitReachesTheKeepers(t *testing.T) {
+	t.Parallel()
 	for _, asleep := range []bool{true, false} {
 		w := newOwnedWorld(t)
 		bob, spammer := w.sleeper(), w.sleeper()
@@ -140,6 +143,7 @@ func TestABanThatIsSignedAsleepOrOnAVisitReachesTheKeepers(t *testing.T) {
 }
 
 func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	reminded, retried, spammer := w.sleeper().phone.addr.String(), w.sleeper().phone.addr.String(), w.enter(w.newNode())
 	w.outcomes[retried] = push.Later
@@ -157,6 +161,7 @@ func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
 }
 
 func TestAVisitorThatStaysSoonHasAllTheJoins(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	w.mod.phone.Sleep(w.now)
 	bob := w.sleeper()
@@ -170,6 +175,7 @@ func TestAVisitorThatStaysSoonHasAllTheJoins(t *testing.T) {
 }
 
 func TestTheInviteOfAnOwnerThatAttachedAsleepLeadsToTheKeepers(t *testing.T) {
+	t.Parallel()
 	for _, bans := range []int{0, 1500} { // more than one call carries
 		w := newUnattachedWorld(t)
 		w.mod.phone.Sleep(w.now)
@@ -193,6 +199,7 @@ func TestTheInviteOfAnOwnerThatAttachedAsleepLeadsToTheKeepers(t *testing.T) {
 }
 
 func TestABannedPhonesSubscriptionIsRefusedByTheOneKeeperThatItReaches(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	spammer := w.sleeper()
 	w.setRole(spammer.phone.Key(), record.None)
@@ -203,6 +210,7 @@ func TestABannedPhonesSubscriptionIsRefusedByTheOneKeeperThatItReaches(t *testin
 }
 
 func TestAPhoneThatKnowsOfItsBanCannotSubscribe(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	spammer := w.enter(w.newNode())
 	w.setRole(spammer.phone.Key(), record.None)
@@ -213,6 +221,7 @@ func TestAPhoneThatKnowsOfItsBanCannotSubscribe(t *testing.T) {
 }
 
 func TestAMutedWriterLearnsThatItsMessageIsVoidBeforeItIsKept(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	w.setRole(bob.phone.Key(), record.Reader)
@@ -226,6 +235,7 @@ func TestAMutedWriterLearnsThatItsMessageIsVoidBeforeItIsKept(t *testing.T) {
 }
 
 func TestAVisitorGivesTheKeepersAMessageOfOneWhoseJoinTheyMissed(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	for _, k := range w.keepers {
@@ -245,6 +255,7 @@ func TestAVisitorGivesTheKeepersAMessageOfOneWhoseJoinTheyMissed(t *testing.T) {
 }
 
 func TestAnErasedMessageIsFetchedAgainOnceItsRecordsHaveCome(t *testing.T) {
+	t.Parallel()
 	w, random := newOwnedWorld(t), rand.New(rand.NewPCG(1, 0))
 	var sleepers []member
 	for range 20 {
@@ -265,6 +276,7 @@ func TestAnErasedMessageIsFetchedAgainOnceItsRecordsHaveCome(t *testing.T) {
 }
 
 func TestAVisitorHandsOverItsSecondJoin(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	second := *w.ownership
 	second.Seed = [32]byte{2}

@@ -9,11 +9,13 @@ import (
 )
 
 func TestAChannelHasTheRoomOfItsLargestPass(t *testing.T) {
+	t.Parallel()
 	for name, admissions := range map[string][]fleet.Admission{
 		"a smaller one follows":       {{Account: "free", Bytes: 50_000}, {Account: "paid"}, {Account: "free", Bytes: 50_001}, {Account: "trial", Bytes: 40_000}},
 		"the account has one channel": {{Account: "ann", Channels: 1, Bytes: 50_000}, {Account: "ann", Channels: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			ann := w.join(1)
 			for _, a := range admissions {
@@ -30,6 +32,7 @@ func TestAChannelHasTheRoomOfItsLargestPass(t *testing.T) {
 }
 
 func TestEveryPassOutlastsAnAbsenceAndEveryDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	w.run(time.Second)
@@ -50,6 +53,7 @@ func TestEveryPassOutlastsAnAbsenceAndEveryDisk(t *testing.T) {
 }
 
 func TestAWipedKeeperTakesTheOwnerFromItsSiblings(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	k := w.keepers[0]
 	k.wipe()

@@ -22,6 +22,7 @@ func (w *world) overload(keepers []*node, d time.Duration) {
 }
 
 func TestAnOverloadedKeeperOfAnotherFleetIsNotTakenToHaveTheChannel(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.attached(1).phone.Sleep(w.now)
 	other, _ := w.rival()
@@ -37,6 +38,7 @@ func TestAnOverloadedKeeperOfAnotherFleetIsNotTakenToHaveTheChannel(t *testing.T
 }
 
 func TestASyncHandsOverASecondJoinThoughTheKeepersPostponeIt(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	second := *w.ownership
 	second.Seed = [32]byte{2}

@@ -102,6 +102,7 @@ func (w pushWorld) pushedWithin(d time.Duration, id wire.ID) wire.ID {
 }
 
 func TestAMessageIsPushedOnceItIsKeptAndABurstIsCoalesced(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	first := w.pushedWithin(100*time.Millisecond, w.ann.send("first"))
 	if w.holders(1, first) < fleet.Quorum {
@@ -115,6 +116,7 @@ func TestAMessageIsPushedOnceItIsKeptAndABurstIsCoalesced(t *testing.T) {
 }
 
 func TestTheNextSeatTakesOverAndNothingIsPushedAgain(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	before := w.ann.keep("before")
 	w.expect(before)
@@ -128,6 +130,7 @@ func TestTheNextSeatTakesOverAndNothingIsPushedAgain(t *testing.T) {
 }
 
 func TestAPushOutlastsTheKeeperThatWasToMakeIt(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []func(*node){(*node).start, (*node).wipe, func(n *node) { n.Node = nil }} {
 		w := newPushWorld(t)
 		w.outcomes["bob"] = push.Later
@@ -140,6 +143,7 @@ func TestAPushOutlastsTheKeeperThatWasToMakeIt(t *testing.T) {
 }
 
 func TestSubscriptionsOutlastEveryDisk(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	for _, k := range w.seats {
 		k.wipe()
@@ -150,6 +154,7 @@ func TestSubscriptionsOutlastEveryDisk(t *testing.T) {
 }
 
 func TestAKeeperThatMissedTheEndOfASubscriptionLearnsOfIt(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.seats[0].Node = nil
 	must(0, w.bob.subscribe(""))
@@ -159,6 +164,7 @@ func TestAKeeperThatMissedTheEndOfASubscriptionLearnsOfIt(t *testing.T) {
 }
 
 func TestABusyGatewayIsTriedEverMoreRarelyAndAGoneEndpointNoMore(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.outcomes["bob"] = push.Later
 	id := w.ann.keep("news")
@@ -179,6 +185,7 @@ func TestABusyGatewayIsTriedEverMoreRarelyAndAGoneEndpointNoMore(t *testing.T) {
 }
 
 func TestAVisitorGetsNoPushOfWhatItsAppHasRead(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)
 	w.run(15 * time.Second) // it ends its first join
@@ -196,6 +203,7 @@ func TestAVisitorGetsNoPushOfWhatItsAppHasRead(t *testing.T) {
 }
 
 func TestAPushThatBringsNoVisitIsRepeatedFiveTimes(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	first := w.ann.keep("first")
 	w.run(3 * time.Minute)
@@ -207,6 +215,7 @@ func TestAPushThatBringsNoVisitIsRepeatedFiveTimes(t *testing.T) {
 }
 
 func TestAPushThatBringsAVisitIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	id := w.pushedWithin(time.Second, w.ann.send("news"))
 	w.bob.phone.Wake(w.now)
@@ -218,6 +227,7 @@ func TestAPushThatBringsAVisitIsNotRepeated(t *testing.T) {
 }
 
 func TestLeavingEndsTheSubscription(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		w := newPushWorld(t)
 		w.bob.Depart(w.now)
@@ -232,6 +242,7 @@ func TestLeavingEndsTheSubscription(t *testing.T) {
 }
 
 func TestASubscriberLeavesThoughTheKeepersAreGone(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)
 	w.run(time.Minute)
@@ -243,6 +254,7 @@ func TestASubscriberLeavesThoughTheKeepersAreGone(t *testing.T) {
 }
 
 func TestAnEndpointElsewhereIsRefused(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	if err := w.bob.subscribe("elsewhere"); !errors.Is(err, fleet.BadEndpoint) {
 		t.Fatal(err)
@@ -251,6 +263,7 @@ func TestAnEndpointElsewhereIsRefused(t *testing.T) {
 }
 
 func TestASubscriptionThatTheActingKeeperMissedIsPushedTo(t *testing.T) {
+	t.Parallel()
 	for _, former := range []string{"", "old"} {
 		w := newPushWorld(t)
 		must(0, w.bob.subscribe(former))
@@ -264,6 +277,7 @@ func TestASubscriptionThatTheActingKeeperMissedIsPushedTo(t *testing.T) {
 }
 
 func TestAPushFromBeforeTheMessageWasKeptIsRepeated(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	second, third := w.seats[1].Node, w.seats[2].Node
 	w.seats[1].Node, w.seats[2].Node = nil, nil
@@ -274,6 +288,7 @@ func TestAPushFromBeforeTheMessageWasKeptIsRepeated(t *testing.T) {
 }
 
 func TestAKeeperThatStartsAloneWaitsForASiblingsTable(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	id := w.pushedWithin(time.Second, w.ann.keep("news"))
 	w.seats[0].Node = nil
@@ -286,6 +301,7 @@ func TestAKeeperThatStartsAloneWaitsForASiblingsTable(t *testing.T) {
 }
 
 func TestASubscriptionThatNoKeeperGotIsMadeAtTheNextWake(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	must(0, w.bob.subscribe("old"))
 	w.bob.phone.cutOff = true
@@ -299,6 +315,7 @@ func TestASubscriptionThatNoKeeperGotIsMadeAtTheNextWake(t *testing.T) {
 }
 
 func TestASubscriptionFromBeforeTheFleetWasKnownIsMade(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	must(0, w.bob.subscribe(""))
 	early := w.join(1)
@@ -312,6 +329,7 @@ func TestASubscriptionFromBeforeTheFleetWasKnownIsMade(t *testing.T) {
 }
 
 func TestAKeeperThatMissedAChangeDoesNotPushToTheOldEndpoint(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	must(0, w.bob.subscribe("old"))
 	w.run(5 * time.Second)
@@ -325,6 +343,7 @@ func TestAKeeperThatMissedAChangeDoesNotPushToTheOldEndpoint(t *testing.T) {
 }
 
 func TestSubscribingWaitsForASlowKeeperThatPushes(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.pushedWithin(time.Second, w.ann.send("news"))
 	w.run(19800 * time.Millisecond)
@@ -338,6 +357,7 @@ func TestSubscribingWaitsForASlowKeeperThatPushes(t *testing.T) {
 }
 
 func TestASubscriptionThatArrivesLateDoesNotReplaceItsSuccessor(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	must(0, w.bob.subscribe(""))
 	w.hold = func(p packet) bool { return p.from == w.bob.phone.addr && p.to == w.seats[2].addr }
@@ -352,6 +372,7 @@ func TestASubscriptionThatArrivesLateDoesNotReplaceItsSuccessor(t *testing.T) {
 }
 
 func TestTheLaterSubscriptionHoldsWhateverThePhonesClockSays(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	for _, skews := range [][2]time.Duration{{30 * time.Second, -30 * time.Second}, {time.Hour, 0}, {year, -year}, {-year, year}} {
 		w := newPushWorld(t)
@@ -367,6 +388,7 @@ func TestTheLaterSubscriptionHoldsWhateverThePhonesClockSays(t *testing.T) {
 }
 
 func TestTheNextSeatRepeatsAPushThatHadBroughtNoVisit(t *testing.T) {
+	t.Parallel()
 	for _, visits := range []bool{false, true} {
 		w := newPushWorld(t)
 		id := w.pushedWithin(time.Second, w.ann.send("news"))
@@ -384,6 +406,7 @@ func TestTheNextSeatRepeatsAPushThatHadBroughtNoVisit(t *testing.T) {
 
 // An app drops a push whose ID it has had.
 func TestAKeeperThatLogsInAnotherOrderHidesNoMessageBehindAnEarlierPush(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	cat := w.attached(1)
 	w.run(15 * time.Second)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestWhatOnlyABannedFleetHoldsComesOnceItIsAttachedAgain(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.enter(w.newNode())
 	w.mod.phone.Sleep(w.now)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestExpiredHistoryStaysGoneFromRefilledKeepersOnceAMessageFollows(t *testing.T) {
+	t.Parallel()
 	for wiped := range 4 {
 		w := newWorld(t)
 		ann := w.attached(1)
@@ -39,6 +40,7 @@ func TestExpiredHistoryStaysGoneFromRefilledKeepersOnceAMessageFollows(t *testin
 }
 
 func TestAMemberThatIsBehindBringsRefilledKeepersNoExpiredHistory(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []int{1, 3} {
 		for _, writes := range []bool{false, true} {
 			w := newWorld(t)
@@ -76,6 +78,7 @@ func TestAMemberThatIsBehindBringsRefilledKeepersNoExpiredHistory(t *testing.T) 
 
 // His messages are lower than the expired head, and follow expired history that no keeper has.
 func TestRefilledKeepersKeepWhatWasWrittenOfflineUnderExpiredHistory(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []int{1, 3} {
 		w := newWorld(t)
 		ann, bob := w.attached(1), w.attached(1)
@@ -113,6 +116,7 @@ func TestRefilledKeepersKeepWhatWasWrittenOfflineUnderExpiredHistory(t *testing.
 }
 
 func TestAMemberThatIsBehindBringsNoExpiredHistoryUnderNewerMessages(t *testing.T) {
+	t.Parallel()
 	for _, wiped := range []int{1, 3} {
 		w := newWorld(t)
 		ann, bob := w.attached(1), w.attached(1)

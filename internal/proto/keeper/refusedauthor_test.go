@@ -10,6 +10,7 @@ import (
 )
 
 func TestOneBriefWakeConfirmsAWaitingAuthorsRefusedMessage(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})
@@ -24,6 +25,7 @@ func TestOneBriefWakeConfirmsAWaitingAuthorsRefusedMessage(t *testing.T) {
 }
 
 func TestAMemberLinkedOnlyToFullKeepersGetsWhatTheyRefuse(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})

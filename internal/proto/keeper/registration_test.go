@@ -22,6 +22,7 @@ func (w *world) onlyCallKeepers() {
 // Ann and Bob know each other from before the channel had keepers. Afterwards they are never awake together, and
 // neither has a link to a keeper. Ann still needs no link to find out that Bob has the fleet.
 func TestAVisitorLearnsFromTheKeepersThatAnotherHasTheFleet(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
 		bob := guestOf(ann, engine.Settings{})
@@ -39,6 +40,7 @@ func TestAVisitorLearnsFromTheKeepersThatAnotherHasTheFleet(t *testing.T) {
 
 // A registration carries no member ID. The keeper works the ID out from the caller's key, so Cat's leaves Bob untold.
 func TestARegistrationSpeaksOnlyForTheCaller(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
 	bob, cat := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})

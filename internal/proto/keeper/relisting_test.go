@@ -21,6 +21,7 @@ func (w *world) succeed(old fleet.Keeper, successor *node) {
 }
 
 func TestAnOldPassFindsSuccessorsAtItsAddresses(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	pass, sleeper := w.pass(fleet.Admission{Account: "app"}), w.attached(1)
 	sleeper.phone.Sleep(w.now)
@@ -37,6 +38,7 @@ func TestAnOldPassFindsSuccessorsAtItsAddresses(t *testing.T) {
 }
 
 func TestAnOldPassFindsAFleetThatAnotherChannelHasFollowed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	pass, ann := w.pass(fleet.Admission{Account: "app"}), w.attached(1)
 	for _, k := range w.keepers {
@@ -49,6 +51,7 @@ func TestAnOldPassFindsAFleetThatAnotherChannelHasFollowed(t *testing.T) {
 }
 
 func TestAHealedKeeperSoonCountsAgain(t *testing.T) {
+	t.Parallel()
 	for cut := 7 * time.Second; cut < time.Minute; cut *= 2 {
 		w := newWorld(t)
 		ann := w.attached(1)
@@ -62,6 +65,7 @@ func TestAHealedKeeperSoonCountsAgain(t *testing.T) {
 }
 
 func TestARestoredMemberWaitsForNoKeeperThatCameAndWentSinceItsBackup(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	bob.keep("before")

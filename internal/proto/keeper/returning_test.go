@@ -55,8 +55,10 @@ func (w *world) crowd() {
 }
 
 func TestAReturningKeeperDoesNotTrimByALimitThatWasLifted(t *testing.T) {
+	t.Parallel()
 	for name, leave := range absences {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			w.change(func(l *fleet.List) { l.Policy.RetainAge = 30 * time.Second })
 			ann, k, old := w.attached(1), w.keepers[1], w.list
@@ -78,8 +80,10 @@ func TestAReturningKeeperDoesNotTrimByALimitThatWasLifted(t *testing.T) {
 }
 
 func TestAReturningKeeperGivesABannedMemberNothing(t *testing.T) {
+	t.Parallel()
 	for name, leave := range absences {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newOwnedWorld(t)
 			spammer, k := w.sleeper(), w.keepers[0]
 			back := leave(k)
@@ -102,6 +106,7 @@ func TestAReturningKeeperGivesABannedMemberNothing(t *testing.T) {
 }
 
 func TestAThawedKeeperPushesNoRedactedText(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob, spammer := w.sleeper().phone.addr.String(), w.enter(w.newNode())
 	k := w.keepers[w.list.Index(w.list.Seats(spammer.ID())[0].Key)]
@@ -120,6 +125,7 @@ func TestAThawedKeeperPushesNoRedactedText(t *testing.T) {
 }
 
 func TestAKeeperThatIsReadyHasTheRecordsAndSubscriptionsOnDisk(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob, spammer := w.sleeper(), w.sleeper()
 	posts := make([]wire.PostID, record.MaxList)
@@ -150,8 +156,10 @@ func TestAKeeperThatIsReadyHasTheRecordsAndSubscriptionsOnDisk(t *testing.T) {
 }
 
 func TestARollbackBesideALostFolderIsReported(t *testing.T) {
+	t.Parallel()
 	for name, leave := range absences {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t)
 			ann, rolled, wiped, absent := w.attached(1), w.keepers[0], w.keepers[1], w.keepers[2]
 			w.run(time.Second)
@@ -172,6 +180,7 @@ func TestARollbackBesideALostFolderIsReported(t *testing.T) {
 }
 
 func TestARestartBesideARefillIsNoLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	id := w.attached(1).keep("hello")
 	w.keepers[0].Node = nil
@@ -182,6 +191,7 @@ func TestARestartBesideARefillIsNoLoss(t *testing.T) {
 }
 
 func TestAKeeperThatCannotStoreTheListIsFenced(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	w.keepers[2].disk.SetFull(true)
@@ -194,6 +204,7 @@ func TestAKeeperThatCannotStoreTheListIsFenced(t *testing.T) {
 }
 
 func TestStuckKeepersServeAnOwnedChannelOnceTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	id := w.mod.keep("news")
@@ -214,6 +225,7 @@ func TestStuckKeepersServeAnOwnedChannelOnceTheLossIsAccepted(t *testing.T) {
 }
 
 func TestAKeeperWhoseClockHasStoodStillDoesNotTrustItsLease(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	k := w.keepers[0]
 	serves := func() bool { return k.Channel(w.mod.ID()).Hosted().Serves(w.mod.phone.Key()) }
@@ -225,6 +237,7 @@ func TestAKeeperWhoseClockHasStoodStillDoesNotTrustItsLease(t *testing.T) {
 }
 
 func TestAChangeOfIntroducersOutlastsEveryDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, introducer := w.attached(1), w.newNode().addr
 	w.run(5 * time.Second)
@@ -242,6 +255,7 @@ func TestAChangeOfIntroducersOutlastsEveryDisk(t *testing.T) {
 }
 
 func TestAKeeperThatKnowsOfWhatItLacksIsNoWitness(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, rolled, wiped, full := w.attached(1), w.keepers[0], w.keepers[1], w.keepers[2]
 	w.run(time.Second)
@@ -260,6 +274,7 @@ func TestAKeeperThatKnowsOfWhatItLacksIsNoWitness(t *testing.T) {
 }
 
 func TestAKeeperThatCannotStoreABanStillServesTheOthers(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	spammer, k := w.sleeper(), w.keepers[0]
 	k.disk.SetFull(true)
@@ -271,6 +286,7 @@ func TestAKeeperThatCannotStoreABanStillServesTheOthers(t *testing.T) {
 }
 
 func TestAListenerHearsOnOnceTheKeepersHaveFoundEachOtherAgain(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	w.mod.phone.Sleep(w.now)
 	bob := w.enter(w.newNode())

@@ -10,6 +10,7 @@ import (
 
 // Bob changes his wish while the fleet is banned, and is off when it returns. So only what he has told it during the ban can count.
 func TestAFleetThatReturnsPushesOnlyToThoseWhoStillWantIt(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(bob member)
 		pushed bool
@@ -36,6 +37,7 @@ func TestAFleetThatReturnsPushesOnlyToThoseWhoStillWantIt(t *testing.T) {
 	} {
 		for _, replaced := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", with a second fleet: ", replaced), func(t *testing.T) {
+				t.Parallel()
 				w, bob, comeBack := banFleet(t, replaced)
 				c.change(bob)
 				w.run(15 * time.Second)
@@ -52,6 +54,7 @@ func TestAFleetThatReturnsPushesOnlyToThoseWhoStillWantIt(t *testing.T) {
 }
 
 func TestAMemberThatHasPausedAndResumedIsPushedByAFleetThatReturns(t *testing.T) {
+	t.Parallel()
 	for _, replaced := range []bool{false, true} {
 		for _, offline := range []bool{false, true} {
 			w, bob, comeBack := banFleet(t, replaced)
@@ -72,6 +75,7 @@ func TestAMemberThatHasPausedAndResumedIsPushedByAFleetThatReturns(t *testing.T)
 }
 
 func TestUnsubscribeAllReachesAFleetThatMayReturn(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	lost := w.enter(w.newNode())
 	must(0, lost.subscribe("bob"))

@@ -17,6 +17,7 @@ func (n *node) healthy() bool {
 // With loss, a keeper's polls may get through before its questions about pushes do. Once it is healthy it must need neither sibling,
 // so the test restarts both at once.
 func TestAHealthyKeeperKnowsWhatWasPushedBeforeItsRestart(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(30) {
 		w, random := newPushWorld(t), rand.New(rand.NewPCG(seed, 0))
 		w.pushedWithin(time.Second, w.ann.keep("news"))
@@ -40,6 +41,7 @@ func TestAHealthyKeeperKnowsWhatWasPushedBeforeItsRestart(t *testing.T) {
 }
 
 func TestAKeeperIsHealthySoonThoughAPushKeepsFailing(t *testing.T) {
+	t.Parallel()
 	for seat := range 3 {
 		w := newPushWorld(t)
 		w.outcomes["bob"] = push.Later

@@ -20,6 +20,7 @@ func worldOfFive(t *testing.T) *world {
 }
 
 func TestARefusedAttachTakesNoQuota(t *testing.T) {
+	t.Parallel()
 	w := worldOfFive(t)
 	pass, taken, copies := w.pass(fleet.Admission{Account: "app", Channels: 5}), 0, 0
 	for room := range byte(20) {
@@ -43,6 +44,7 @@ func TestARefusedAttachTakesNoQuota(t *testing.T) {
 }
 
 func TestAnAttachUnderAQuotaNeedsOnlyTwoKeepers(t *testing.T) {
+	t.Parallel()
 	w := worldOfFive(t)
 	w.keepers[0].Node = nil
 	for room := range byte(5) {
@@ -51,6 +53,7 @@ func TestAnAttachUnderAQuotaNeedsOnlyTwoKeepers(t *testing.T) {
 }
 
 func TestAnAttachUnderAQuotaDoesNotWaitForAKeeperThatHasLongBeenDead(t *testing.T) {
+	t.Parallel()
 	w := worldOfFive(t)
 	w.keepers[0].Node = nil
 	w.run(8 * time.Second)

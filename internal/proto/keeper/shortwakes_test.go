@@ -57,6 +57,7 @@ func (w *world) lowBranch() (ann, bob member, head wire.ID) {
 }
 
 func TestWhatIsParkedOutlastsTheProcess(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		_, bob, head := w.lowBranch()
 		for wakes := 0; !bob.Had(head); wakes++ {
@@ -71,6 +72,7 @@ func TestWhatIsParkedOutlastsTheProcess(t *testing.T) {
 }
 
 func TestTheNoteOfWhatIsParkedGoesWithItsChannel(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	_, bob, _ := w.lowBranch()
 	for wakes := 0; !bob.phone.notesParked(); wakes++ {
@@ -84,6 +86,7 @@ func TestTheNoteOfWhatIsParkedGoesWithItsChannel(t *testing.T) {
 }
 
 func TestAVisitorSearchesUnderAHeadThatHoldsNoMessage(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob := guestOf(ann, engine.Settings{})
@@ -104,6 +107,7 @@ func TestAVisitorSearchesUnderAHeadThatHoldsNoMessage(t *testing.T) {
 }
 
 func TestWhatWaitsAtAGapIsNotFetchedInEveryWake(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann, bob, _, _ := w.pastRetention(engine.Settings{})
 		ann.wakeUp(false)
@@ -127,6 +131,7 @@ func TestWhatWaitsAtAGapIsNotFetchedInEveryWake(t *testing.T) {
 }
 
 func TestALongWakeRemovesTheNoteOfWhatIsParked(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	_, bob, _, _ := w.pastRetention(engine.Settings{})
 	bob.wakeUp(true)
@@ -139,6 +144,7 @@ func TestALongWakeRemovesTheNoteOfWhatIsParked(t *testing.T) {
 }
 
 func TestBusyKeepersDenyWhatIsAwaited(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	bob, cay := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})
@@ -160,6 +166,7 @@ func TestBusyKeepersDenyWhatIsAwaited(t *testing.T) {
 }
 
 func TestARedactionLeavesTheNoteOfWhatIsParkedAtOnce(t *testing.T) {
+	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
 	post := w.mod.parkable()

@@ -25,6 +25,7 @@ func (w *world) impair(seed uint64, loss float64, delay time.Duration) {
 }
 
 func TestKeepersStayInformedThoughMostOfTheirPacketsAreLost(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []float64{0.5, 0.8, 0.9} {
 		informed, samples := 0, 0
 		for seed := range uint64(3) {
@@ -61,6 +62,7 @@ func (w *world) hangSessions() {
 }
 
 func TestAPollThatHangsInALiveSessionIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	channel, k := w.crowded(), w.keepers[0].keeper
 	w.hangSessions()
@@ -78,6 +80,7 @@ func TestAPollThatHangsInALiveSessionIsReplaced(t *testing.T) {
 }
 
 func TestAPollThatIsOnlySlowGetsItsAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	channel, k := w.crowded(), w.keepers[0]
 	w.impair(1, 0, 2500*time.Millisecond)
@@ -87,6 +90,7 @@ func TestAPollThatIsOnlySlowGetsItsAnswer(t *testing.T) {
 
 // Under load, some work is often due for seconds before it can be done. A keeper that took that for a pause would hang up on its whole fleet.
 func TestAKeeperThatTakesInputsHasNotBeenFrozen(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	k := w.keepers[0]
 	for range 50 {

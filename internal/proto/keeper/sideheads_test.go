@@ -10,6 +10,7 @@ import (
 )
 
 func TestAKeeperNamesAnExpiredSideBranchAfterManyLaterOnes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	bob := w.attached(1)
 	bob.keep("one")

@@ -6,6 +6,7 @@ import (
 )
 
 func TestASleepersCallOutlastsASlowRadio(t *testing.T) {
+	t.Parallel()
 	for _, act := range []func(member){member.throwAway, func(m member) { m.SetPaused(m.phone.w.now, true) }} {
 		w := newPushWorld(t)
 		w.bob.phone.cutOff = true
@@ -21,6 +22,7 @@ func TestASleepersCallOutlastsASlowRadio(t *testing.T) {
 }
 
 func TestALeaverSeldomCallsAFleetThatIsGone(t *testing.T) {
+	t.Parallel()
 	for _, subscribed := range []bool{true, false} {
 		w := newPushWorld(t)
 		leaver, packets := w.bob, 0

@@ -28,6 +28,7 @@ func withHistory(w pushWorld) (cat, dan member, last wire.ID) {
 }
 
 func TestHistoryThatIsSlowToReachTheKeepersIsNotPushed(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	cat, dan, last := withHistory(w)
 	must(0, dan.attach(w.pass(fleet.Admission{Account: "app"})))
@@ -58,6 +59,7 @@ func TestHistoryThatIsSlowToReachTheKeepersIsNotPushed(t *testing.T) {
 
 // Keepers pack deposits, so they can have heads that add no message.
 func TestABundleOfOldMessagesIsNotPushedButConcurrentNewsIs(t *testing.T) {
+	t.Parallel()
 	for _, withNews := range []bool{false, true} {
 		w := newPushWorld(t)
 		cat, dan, last := withHistory(w)

@@ -39,6 +39,7 @@ func syncedWithout(t *testing.T, sends bool, lost func(w *world, bob *node, p pa
 }
 
 func TestAVisitorWhoseDownloadStallsIsNotSynced(t *testing.T) {
+	t.Parallel()
 	for _, sends := range []bool{false, true} {
 		for _, passed := range []int{3, 70, 130} {
 			count := 0
@@ -57,6 +58,7 @@ func TestAVisitorWhoseDownloadStallsIsNotSynced(t *testing.T) {
 }
 
 func TestAVisitorThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
+	t.Parallel()
 	for seat := range 3 {
 		apart := func(w *world, bob *node, p packet) bool {
 			k := w.keepers[seat].addr
@@ -69,6 +71,7 @@ func TestAVisitorThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
 }
 
 func TestAVisitorWhosePathDropsEveryLongPacket(t *testing.T) {
+	t.Parallel()
 	last := syncedWithout(t, false, func(_ *world, bob *node, p packet) bool { return p.to == bob.addr && len(p.data) > 600 })
 	if last > 3*time.Second {
 		t.Errorf("it is synced for %v", last)

@@ -9,6 +9,7 @@ import (
 
 // A quiet link shows nothing when its far end dies, so the member goes on counting its neighbours.
 func TestAMemberWhoseLinksHaveDiedUnnoticedGetsAMessageAtOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	members := []member{w.attached(1), w.invited(1), w.invited(1), w.invited(1)}
 	author, reader := members[0], members[1]
@@ -23,6 +24,7 @@ func TestAMemberWhoseLinksHaveDiedUnnoticedGetsAMessageAtOnce(t *testing.T) {
 }
 
 func TestMembersWithLinksLeaveTheFeedWhileTheChannelIsBusy(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	members := []member{w.attached(1), w.invited(1), w.invited(1), w.invited(1)}
 	author, reader, fed := members[0], members[1], 0

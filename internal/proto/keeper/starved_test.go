@@ -28,6 +28,7 @@ func (n *node) starve(period time.Duration, periods int, done func() bool) bool 
 }
 
 func TestAPhoneThatIsAlwaysSecondsLateStillGetsItsMessages(t *testing.T) {
+	t.Parallel()
 	for _, late := range []time.Duration{3 * time.Second, 12 * time.Second} {
 		w := newWorld(t)
 		ann, bob := w.attached(1), w.attached(1)

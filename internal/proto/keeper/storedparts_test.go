@@ -8,6 +8,7 @@ import (
 )
 
 func TestAStoredPartGoesOnceItsMessageHasComeOrIsRedacted(t *testing.T) {
+	t.Parallel()
 	for _, comes := range []bool{true, false} {
 		w := newOwnedWorld(t)
 		bob := w.sleeper()

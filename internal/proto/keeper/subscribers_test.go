@@ -58,6 +58,7 @@ func (m member) reopened() member {
 }
 
 func TestEachDeviceOfAKeyHasItsOwnPushes(t *testing.T) {
+	t.Parallel()
 	subscribed := func(w pushWorld) member {
 		tablet := w.tablet()
 		must(0, tablet.subscribe("tablet"))
@@ -94,6 +95,7 @@ func TestEachDeviceOfAKeyHasItsOwnPushes(t *testing.T) {
 }
 
 func TestAKeyHasSixteenDevicesAndANewFolderCanEndThem(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	for i := range 15 {
 		tablet := w.tablet()
@@ -112,12 +114,14 @@ func TestAKeyHasSixteenDevicesAndANewFolderCanEndThem(t *testing.T) {
 }
 
 func TestANewFolderWithTheSameEndpointIsPushedOnce(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	must(0, w.tablet().subscribe("bob"))
 	w.expect(w.ann.keep("news"))
 }
 
 func TestAVisitorIsPushedWhatItsAppHasNotRead(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)
 	w.run(15 * time.Second)
@@ -131,6 +135,7 @@ func TestAVisitorIsPushedWhatItsAppHasNotRead(t *testing.T) {
 }
 
 func TestAVisitThatFetchesNothingEndsNoReminder(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)
 	w.run(15 * time.Second)
@@ -144,6 +149,7 @@ func TestAVisitThatFetchesNothingEndsNoReminder(t *testing.T) {
 }
 
 func TestPushesEndWithTheMembershipOrAPause(t *testing.T) {
+	t.Parallel()
 	offline := func(act func(member)) func(pushWorld) {
 		return func(w pushWorld) {
 			w.bob.phone.cutOff = true
@@ -170,6 +176,7 @@ func TestPushesEndWithTheMembershipOrAPause(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newPushWorld(t)
 			act(w)
 			w.ann.keep("news")
@@ -181,6 +188,7 @@ func TestPushesEndWithTheMembershipOrAPause(t *testing.T) {
 }
 
 func TestPushesComeAgain(t *testing.T) {
+	t.Parallel()
 	for name, act := range map[string]func(pushWorld){
 		"it resumes": func(w pushWorld) { w.bob.pause(true); w.ann.keep("muted"); w.run(time.Second); w.bob.pause(false) },
 		"it resumes offline and asleep": func(w pushWorld) {
@@ -207,6 +215,7 @@ func TestPushesComeAgain(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newPushWorld(t)
 			act(w)
 			w.expect(w.ann.keep("news"))
@@ -215,6 +224,7 @@ func TestPushesComeAgain(t *testing.T) {
 }
 
 func TestASleeperThatOwesAnEndIsSilent(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.cutOff = true
 	w.bob.throwAway()
@@ -226,6 +236,7 @@ func TestASleeperThatOwesAnEndIsSilent(t *testing.T) {
 }
 
 func TestABannedMemberCanEndItsPushes(t *testing.T) {
+	t.Parallel()
 	for _, act := range []func(member){
 		func(m member) { m.Depart(m.phone.w.now) }, func(m member) { m.pause(true) }, func(m member) { must(0, m.subscribe("")) },
 	} {
@@ -245,6 +256,7 @@ func TestABannedMemberCanEndItsPushes(t *testing.T) {
 }
 
 func TestAKeeperThatIsCutOffDoesNotPushToTheOldEndpoint(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.pushedWithin(time.Second, w.ann.send("news"))
 	w.run(17500 * time.Millisecond)
@@ -257,6 +269,7 @@ func TestAKeeperThatIsCutOffDoesNotPushToTheOldEndpoint(t *testing.T) {
 }
 
 func TestSubscriptionsCountAgainstTheQuota(t *testing.T) {
+	t.Parallel()
 	w := newPushWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 80_000 })
 	for i := 0; ; i++ {

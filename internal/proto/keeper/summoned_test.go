@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFollowerThatANewcomerHasDialledGoesBackToTheFeed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.addSpares(5, 2*followerMbit)
 	members := w.followers(4)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestShortWakesOnAThinLineAddUpToALongRecord(t *testing.T) {
+	t.Parallel()
 	for _, cold := range []bool{false, true} {
 		w := newOwnedWorld(t)
 		bob := w.sleeper()

@@ -37,6 +37,7 @@ func wakesThatLink(t *testing.T, wakes int, meanwhile func(member)) (linking int
 }
 
 func TestAVisitGoesOnOnceASlowTunnelHasOpened(t *testing.T) {
+	t.Parallel()
 	const wakes = 40
 	if linking := wakesThatLink(t, wakes, func(member) {}); linking == 0 || linking > wakes/2 {
 		t.Errorf("he linked in %d of %d wakes, want about a quarter", linking, wakes)

@@ -64,6 +64,7 @@ func (w *world) acceptLoss() {
 }
 
 func TestAcceptingTheLossOfWhatWasNeverKeptFailsNoSync(t *testing.T) {
+	t.Parallel()
 	w, bob, _ := buriedRecord(t, 1)
 	w.acceptLoss()
 	w.run(2 * time.Minute)
@@ -74,6 +75,7 @@ func TestAcceptingTheLossOfWhatWasNeverKeptFailsNoSync(t *testing.T) {
 }
 
 func TestSequelsOutlastAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
 	for name, setting := range map[string]struct {
 		holders int
 		fault   func(sibling *node)
@@ -84,6 +86,7 @@ func TestSequelsOutlastAnAcceptedLoss(t *testing.T) {
 		"a sibling is wiped":       {1, (*node).wipe},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w, _, last := buriedRecord(t, setting.holders)
 			setting.fault(w.keepers[1])
 			w.run(time.Minute)

@@ -37,6 +37,7 @@ func loneRecord(t *testing.T, sequels int) (w *world, bob member, lone wire.ID) 
 }
 
 func TestADamagedRecordThatWasNeverKeptStopsNoOtherKeeper(t *testing.T) {
+	t.Parallel()
 	for sequels := range 2 {
 		w, bob, _ := loneRecord(t, sequels)
 		for _, k := range w.keepers {
@@ -50,6 +51,7 @@ func TestADamagedRecordThatWasNeverKeptStopsNoOtherKeeper(t *testing.T) {
 }
 
 func TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
 	for sequels := range 2 {
 		w, bob, _ := loneRecord(t, sequels)
 		damaged, sound, wiped := w.keepers[0], w.keepers[1], w.keepers[2]
@@ -77,6 +79,7 @@ func TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator(t *testing.T) {
 }
 
 func TestAKeeperMendsAnEmptiedSegmentAsItStarts(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 400_000 }) // so that segments close early
 	ann, k := w.attached(1), w.keepers[0]
@@ -98,6 +101,7 @@ func TestAKeeperMendsAnEmptiedSegmentAsItStarts(t *testing.T) {
 }
 
 func TestARefillWaitsForWhatASiblingHasSetAside(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, damaged := w.attached(1), w.keepers[0]
 	var last wire.ID

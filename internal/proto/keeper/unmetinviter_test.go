@@ -8,6 +8,7 @@ import (
 )
 
 func TestANewcomerThatAttachesAFleetGoesOnDiallingItsInviter(t *testing.T) {
+	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
 		id := ann.send("hello")

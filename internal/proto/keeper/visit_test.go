@@ -10,6 +10,7 @@ import (
 )
 
 func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)
 	ann.keep("one")
@@ -44,6 +45,7 @@ func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
 }
 
 func TestKeepersWithNoCrewPackWhatACrowdOfVisitorsWrites(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	var crowd []member
 	for range 60 {
@@ -67,6 +69,7 @@ func TestKeepersWithNoCrewPackWhatACrowdOfVisitorsWrites(t *testing.T) {
 
 // The keepers have trimmed the message, so they have no gap for which to summon its holder.
 func TestASearchReachesAHolderThatIsOnAVisit(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.change(func(l *fleet.List) { l.Policy.RetainAge = 5 * time.Second })
 	ann, bob := w.attached(1), w.attached(1)
@@ -122,6 +125,7 @@ func (w *world) passOn(author, holder member, count int) (last wire.ID) {
 }
 
 func TestAVisitorGivesTheKeepersWhatAnotherHasWritten(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{1, 40} {
 		w := newWorld(t)
 		ann, bob := w.attached(1), w.attached(1)
@@ -134,6 +138,7 @@ func TestAVisitorGivesTheKeepersWhatAnotherHasWritten(t *testing.T) {
 }
 
 func TestASyncWaitsUntilTheMembersOwnMessagesAreKept(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	w.run(15 * time.Second)

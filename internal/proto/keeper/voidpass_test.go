@@ -12,6 +12,7 @@ import (
 
 // Keepers copy only the records that stand, and a silent introducer leaves them with no links to ask for others on.
 func TestAKeeperWithNoLinksCopiesAMessageWhosePassIsVoid(t *testing.T) {
+	t.Parallel()
 	w := newUnattachedWorld(t)
 	silent := w.newNode()
 	w.mod.Amend(func(s *engine.Settings) { s.Introducers = append(s.Introducers, silent.addr) }, func(error) {})

@@ -45,12 +45,14 @@ func (m member) misses(id wire.ID) func() bool {
 }
 
 func TestWhatAKeeperWithholdsIsNotMissing(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func([]*node){
 		"a false alarm":    falseAlarm,
 		"two lost folders": func(k []*node) { k[0].start(); k[1].wipe(); k[2].wipe() },
 		"two are down":     func(k []*node) { k[1].Node, k[2].Node = nil, nil },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w, bob, gap := gapAtBob(t, true, fault)
 			if w.run(5 * time.Minute); bob.Had(gap) || bob.misses(gap)() {
 				t.Fatalf("he has it: %v; he misses it: %v", bob.Had(gap), bob.misses(gap)())
@@ -67,11 +69,13 @@ func TestWhatAKeeperWithholdsIsNotMissing(t *testing.T) {
 }
 
 func TestStuckKeepersDelayNoReportOfWhatTheyLack(t *testing.T) {
+	t.Parallel()
 	w, bob, gap := gapAtBob(t, false, falseAlarm)
 	w.within(50*time.Second, "the report", bob.misses(gap))
 }
 
 func TestAWithheldMessageIsMissingOnceItsKeepersHaveGone(t *testing.T) {
+	t.Parallel()
 	w, bob, gap := gapAtBob(t, true, falseAlarm)
 	w.run(2 * time.Minute)
 	for _, k := range w.keepers {
@@ -81,6 +85,7 @@ func TestAWithheldMessageIsMissingOnceItsKeepersHaveGone(t *testing.T) {
 }
 
 func TestAMessageThatIsWithheldForGoodIsReportedInTheEnd(t *testing.T) {
+	t.Parallel()
 	w, bob, gap := gapAtBob(t, true, falseAlarm)
 	w.within(11*time.Minute, "the report", bob.misses(gap))
 }
