@@ -49,7 +49,7 @@ func TestJoinsShareCommitsAndOutlastAPowerLoss(t *testing.T) {
 	fs, joined := memdisk.New(), 0
 	n := start(t, fs)
 	for i := range byte(20) {
-		n.JoinAmongMany(folder.Settings{Secret: wire.Secret{1, i}}, func(_ folder.Files, err error) {
+		n.JoinAmongMany(folder.Settings{Secret: wire.Secret{1, i}}, 0, func(_ folder.Files, err error) {
 			if joined++; err != nil {
 				t.Error(err)
 			}

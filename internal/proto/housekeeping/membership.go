@@ -18,7 +18,12 @@ const joinsPerCommit = 16
 
 // Join returns the task that makes the files of a channel that is not open, and gives them to done.
 func (f *Folder) Join(settings folder.Settings, done func(folder.Files, error)) *commits.Task {
+	return f.join(settings, 0, done)
+}
+
+func (f *Folder) join(settings folder.Settings, birth int64, done func(folder.Files, error)) *commits.Task {
 	settings.Membership = folder.NewMembership(rand.New(f.config.Rand))
+	settings.MadeAt = birth
 	f.dateJoin(&settings)
 	id := settings.Secret.Channel()
 	aside, options := f.findAside(id) >= 0, f.storeOptions()
@@ -49,8 +54,9 @@ func (f *Folder) dateJoin(settings *folder.Settings) {
 }
 
 // JoinAmongMany enqueues a Join of a channel that is not being joined. Such joins that wait for a commit share one.
-func (f *Folder) JoinAmongMany(settings folder.Settings, done func(folder.Files, error)) {
-	f.joins = append(f.joins, func() *commits.Task { return f.Join(settings, done) })
+// It stores the folder's [folder.Birth] at once. Each channel would otherwise write its settings a second time for that, with four syncs.
+func (f *Folder) JoinAmongMany(settings folder.Settings, birth int64, done func(folder.Files, error)) {
+	f.joins = append(f.joins, func() *commits.Task { return f.join(settings, birth, done) })
 	f.config.Commits.Enqueue(f.planJoins)
 }
 
