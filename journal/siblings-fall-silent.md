@@ -1,7 +1,8 @@
 # Why did keepers stop hearing their siblings when 400,000 phones woke?
 
 **The problem.** In the real run of 400,000 phones on 30 keepers, every keeper's seats stopped being ready about 20 s into the last waking, most of them for two minutes or more.
-**The cause is not found.** This entry has what the keepers' statuses and profiles show, and what they rule out.
+**We found one bug in that run, and four weaknesses, but no proof of why just the siblings fell silent.** This entry has what the keepers' statuses and profiles show, what they rule out, and [what we changed](#what-we-changed).
+The first three sections describe the code of that run.
 
 ## What is known
 
@@ -35,11 +36,61 @@ A lapsed lease does not change a view, so the board went on answering looks, at 
 Whatever holds a poll up, **it has no timeout.** A keeper replaces its poll only when the other's arrives after 700 ms of quiet. That is true of each poll from a keeper that polls every 2 s, and of none from a sibling that polls every 200 ms.
 So the same fault would heal between other keepers, and last between siblings.
 
-## What to do next
+Two later guesses:
 
-1. Put each sibling's session in the status: the age and the size of the open poll, the window, and the segments in flight. The next overloaded run then decides between the guesses.
-2. Replace a poll that has been out for 2 s, and double that time until one is answered, so that a slow line still finishes a long one. This is not built.
-3. Have the lease renewed by a call that fits a short packet and waits for no page of the feed, where that is safe. A lease on bans needs the whole feed, but ending watches may not.
+| Guess | Verdict |
+| --- | --- |
+| A keeper's machine passes only 67,000 packets a second | No. In a later run keepers sent 100,000. |
+| The network loses most packets between two siblings | Open. In a model, 80 to 90% loss gives just such silences. Only siblings have links, so theirs is a keeper's largest flow, which a fair queue would drop first. No run measured that loss. |
+
+## What we changed
+
+### A busy node took itself for frozen
+
+The profiles of the waking show `Keeper.Thawed` on each of the eight keepers that I opened, and hardly at all before it. The hellos of their calls cost 40 times as much as in the longer phase of sending.
+By the cost of a hello, a keeper hung up on its whole fleet every 2 to 4 s. A later run of 100,000 phones had about as many, **and no silent siblings,** so this is not the whole cause.
+Each time all its mirrors lost their leases and their reads, and any long report began again. That may be why its output fell to a quarter. [The bug's entry](bugs/a-busy-node-takes-itself-for-frozen.md) has the fix.
+
+### Keepers backed off under loss
+
+This is simulated: three keepers with 200 channels, for 180 s, one run each. The figures are the share of the time for which one keeper was informed, and its longest lapse.
+Both later columns have the poll's timeout too. A short report names no channel, and a long one 100.
+
+| Report | Delay each way | Loss | Before | Spares by measured loss | And a dead session counts as loss |
+| --- | --- | --- | --- | --- | --- |
+| Short | 0 | 70% | 95%, 3 s | 100% | 100% |
+| Short | 0 | 80% | 41%, 29 s | 100% | 100% |
+| Short | 0 | 90% | 9%, 69 s | 85%, 26 s | 100% |
+| Short | 300 ms | 90% | 2%, 174 s | 67%, 46 s | 99%, 1 s |
+| Long | 0 | 90% | 2%, 176 s | 83%, 29 s | 100% |
+| Long | 300 ms | 50% | 75%, 9 s | 99% | 99% |
+| Long | 300 ms | 70% | 7%, 54 s | 92%, 12 s | 92%, 12 s |
+| Long | 300 ms | 80% | 2%, 167 s | 74%, 46 s | 74%, 45 s |
+| Long | 300 ms | 90% | 2%, 176 s | 80%, 35 s | 100% |
+
+Before, a keeper sent about 10 packets a second at 90% loss, since every timeout doubled. Now it sends up to 480 to its two siblings. The spares are bounded for each pair, and begin only at 40% loss, so the packet counts at 30% are unchanged.
+A session often died before an acknowledgement could show the loss, and a handshake at 90% succeeds once in 100 tries. The last column cures that. It costs a dead keeper about 30 hellos a second from each of the others, where it got 4.
+I did not trace the lapse of 45 s.
+
+### A poll had no timeout
+
+A poll is now replaced after 4 s, which is when its report could no longer renew the lease, or after twice the time of the last one. The session is replaced with it.
+A cancelled call does not reach its server, so in the old session the new report would queue behind the old one. Without the doubling, a wiped keeper with a round trip of 5 s never got its channels.
+
+### Blind watches came back each second
+
+With 2,000 watchers that come back at once, a keeper that was cut off ended 32,000 watches in 20 s (simulated). It now ends at most 200 a second, for all its channels together.
+
+| Option | Verdict |
+| --- | --- |
+| Pace them at the keeper | Chosen. It serves old phones too, changes nothing for a few watchers, and a waiting watch still brings that keeper's news and its summons. |
+| Have the phone back off | No. It would hear no summons meanwhile, and a phone that is not current links. |
+| Hold each watch longer, the longer the keeper is cut off | No. That delays a lone phone too, and the first wave is as large. |
+| Renew the watches' lease by a short call that carries no feed | No. It shows that a sibling is alive, and not that its messages arrive. With spares, the ordinary poll gets through as well. |
+
+None of the three that lost was built. **The cost:** in a crowd, a phone may watch a keeper that is cut off for up to a minute, not 5 s. If it also reads no other seat, it can say that it is synced for that long while it lacks a message that this keeper never got.
+That is true of phones of the previous release. `Sync` is not affected. Owned channels are not paced, since a helper takes its bans for fresh while it watches.
+So being cut off still adds load, but at most 200 looks a second and one for each watch's minute.
 
 ## Where the keepers' CPU went
 
