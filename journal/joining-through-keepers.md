@@ -41,10 +41,10 @@ perhaps because the first had just deleted its own. We did not repeat that pair.
 A newcomer that enters now takes about 22 packets and 22 syncs. Five syncs make its folder, five its channel's files, and twelve are three writes of the settings, which are kept in two files.
 Fewer would need the settings to go through the journal.
 
-## Open: 400,000 phones on 30 keepers
+## 400,000 phones on 30 keepers
 
 There the median join took 13 s, p90 was 42 s, and 9,810 phones did not finish. With 57,000 on four keepers the median had been 1.2 s. This is what the keepers' counters and three machines' profiles show.
-We have not reproduced it.
+[A later entry](join-storms.md) reproduces it, and says what came of the four ideas below.
 
 | For each phone, since the start | 30 s | 60 s | 108 s |
 | --- | --- | --- | --- |

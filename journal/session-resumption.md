@@ -38,6 +38,26 @@ The 112 bytes are the room of three looks. A phone whose looks fit only in a pla
   If that keeper is rolled back to an old release, the phone's next hello goes unanswered, and the one after it, 10 s later, is plain. An urgent call now [waits 30 s](storms.md#hellos) for that.
 - **A full table of sessions evicts.** It used to turn hellos away, which capped wakes at 262,144 in 25 s, or 10,500 a second. I rejected forgetting an unproved session after 2 s: a phone that wakes, and sends a message 5 s later, would wait a second for its dead session.
 
-## Not done
+## Tickets outlive the app
 
-A phone holds its tickets only in memory, so an app that is killed between wakes gains nothing. Storing them takes a write for each wake, since each is used once, and puts the secrets in backups unless those leave them out.
+At first a phone held its tickets only in memory. When 400,000 phones woke, three in four sessions then began without one, and full handshakes took a fifth of the keepers' CPU.
+We suspected mirrors, key rotation and expiry. But the scenario alone explains the figure. Half of the sleepers are ended as they fall asleep, and 60% of all phones are killed at some time during the peak. So only a fifth still had their first process.
+
+The driver now keeps the tickets that have not been shown in the file `tickets`.
+
+| Real, 500 phones and 6 keepers, with such cold starts and kills. One run each. | Before | After |
+| --- | --- | --- |
+| Sessions for each phone after its join | 4.4 | 4.4 |
+| Full handshakes among those | 3.5 | 0.13 |
+
+| Option | Why not, or why |
+| --- | --- |
+| Tickets that serve the whole fleet | Keepers would have to share a secret key, and a restarted app would still have no ticket. |
+| Put them in the file `asleep`, as the node falls asleep | Built first, and not measured. It needs no further file. But an app may be ended before that write, and one that is killed while awake gets nothing. |
+| Store them in the engine's commits | A cache needs no sync, and must not delay a send. |
+| **A file that follows the endpoint: 2 s after a ticket comes, and at once when one is shown or the node sleeps** | Chosen. A wake costs two small writes with no sync. |
+
+TLS 1.3's rules still hold. A ticket keeps the expiry of its full handshake, and a start discards one that is over 12 hours old. It is shown once, unless the app dies in the moment between the hello and the write,
+or a power loss or a plain copy of the folder brings it back. An observer can then link two wakes, and learns nothing else, since the keeper's random makes each session's keys new. The folder already holds the node's key, and backups leave the file out.
+
+The simulator drives the engine without that driver, so its cold starts still make full handshakes.
