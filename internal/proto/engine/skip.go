@@ -140,6 +140,15 @@ func (c *Channel) resumeSkip() {
 	}
 }
 
+// withRestOfSkip returns the next waiver, and the one after it if the two are a skip. Nothing may be delivered between those:
+// the first gives up previewed messages, and only the second has the cut that marks their ancestors late.
+func (c *Channel) withRestOfSkip(next store.Waiver) []store.Waiver {
+	if all := c.store.Unapplied(); next.Reason == store.Previewed && len(all) > 1 && all[1].Reason == store.SkippedAhead {
+		return all[:2]
+	}
+	return []store.Waiver{next}
+}
+
 // skippedAhead follows each waiver that takes effect.
 func (c *Channel) skippedAhead(w store.Waiver) {
 	if !w.Reason.OfSkip() {
