@@ -149,7 +149,7 @@ func (q *inquiry) take(now mono.Time, answer []byte) {
 func (p *Pusher) stillOwed(now mono.Time, a *alert) bool {
 	switch row := a.row; {
 	case !a.open():
-	case !row.wantsPushes() || now.Sub(a.keptAt) >= stale || p.keptBefore(now, a.mentionMessage, row.mentionsSince):
+	case !row.wantsPushes() || now.Sub(a.keptAt) >= stale || a.keptAt < row.mentionsSince:
 		a.state = alertDropped
 	case (a.state == alertSent || a.announced) && max(row.fetched, row.heeded) >= a.index:
 		a.state = alertDone
@@ -231,7 +231,7 @@ func (p *Pusher) progressOf(now mono.Time, id wire.ID, tag mention.Tag, unit fle
 	}
 	said := notPushing
 	if slices.ContainsFunc(p.listeners[tag], func(row *subscriber) bool {
-		return row.Unit == unit && row.listens() && p.keptBefore(now, m, row.mentionsSince)
+		return row.Unit == unit && row.listens() && m.keptAt < row.mentionsSince
 	}) {
 		said = notOwed
 	}
@@ -249,7 +249,7 @@ func (p *Pusher) progressOfForgotten(now mono.Time, e Entry, age time.Duration, 
 	for _, row := range p.listeners[tag] {
 		switch {
 		case row.Unit != unit || !row.listens():
-		case p.keptBefore(now, &mentionMessage{keptAt: now.Add(-age)}, row.mentionsSince):
+		case now.Add(-age) < row.mentionsSince:
 			return notOwed
 		case row.provenAfter < e.Index && e.Index <= p.scanned && !e.Repeat:
 			return finished

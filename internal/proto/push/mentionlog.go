@@ -92,8 +92,8 @@ type mentionLog struct {
 	sentAlerts []*alert
 }
 
-// listen follows a row's turning to mentions. It is owed those that were kept from a time on, in Unix milliseconds.
-func (p *Pusher) listen(now mono.Time, row *subscriber, since int64) {
+// listen follows a row's turning to mentions. It is owed those that were kept from a time on.
+func (p *Pusher) listen(now mono.Time, row *subscriber, since mono.Time) {
 	if p.listeners == nil {
 		p.mentionLog = mentionLog{
 			listeners: map[mention.Tag][]*subscriber{}, byID: map[wire.ID]*mentionMessage{}, byTag: map[mention.Tag][]*mentionMessage{},
@@ -137,7 +137,7 @@ func (p *Pusher) lastStale() uint64 {
 // raise makes the alert of one message for one row, if it is owed one.
 func (p *Pusher) raise(now mono.Time, m *mentionMessage, row *subscriber, tag mention.Tag) {
 	raised := slices.ContainsFunc(m.alerts, func(a *alert) bool { return a.row == row && a.state != alertDropped })
-	if raised || !row.listens() || row.Device == m.author || p.keptBefore(now, m, row.mentionsSince) {
+	if raised || !row.listens() || row.Device == m.author || m.keptAt < row.mentionsSince {
 		return
 	}
 	a := &alert{mentionMessage: m, row: row, tag: tag, since: now}

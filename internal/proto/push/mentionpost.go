@@ -11,9 +11,9 @@ import (
 
 // alerting is one subscriber's part in that.
 type alerting struct {
-	// It is owed the mentions that were kept from mentionsSince on, in Unix milliseconds. That is 0 if the subscription is older than
-	// this keeper's start.
-	mentionsSince int64
+	// It is owed the mentions that were kept from mentionsSince on. That is LongAgo if the subscription is older than this keeper's start.
+	// It is no date, since a clock that is set back would make new mentions seem older than the subscription.
+	mentionsSince mono.Time
 	// firstSerial is the earliest that this keeper has seen of the subscription. A mention before that may or may not be owed.
 	firstSerial uint64
 	// Each of its mentions after the index provenAfter that this keeper has read, and no longer remembers, has been pushed.

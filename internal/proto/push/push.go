@@ -164,7 +164,7 @@ func New(now mono.Time, channel Channel, sender *Sender, rows [][]byte) *Pusher 
 	p.newAfter, p.seen, p.newAt = p.startEnd, p.startEnd, now
 	for _, row := range p.table.rows {
 		if row.listens() {
-			p.listen(now, row, 0)
+			p.listen(now, row, mono.LongAgo)
 		}
 	}
 	return p

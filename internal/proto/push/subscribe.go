@@ -204,9 +204,10 @@ func (p *Pusher) take(now mono.Time, s Subscription, doubt time.Duration) {
 		p.redirect(now, row, before.loud(), doubt)
 	}
 	if row.listens() && !before.listens() {
-		since := min(int64(row.Serial), p.channel.Wall().UnixMilli()) - doubt.Milliseconds()
+		wall := p.channel.Wall()
+		since := now.Add(time.UnixMilli(min(int64(row.Serial), wall.UnixMilli()) - doubt.Milliseconds()).Sub(wall))
 		if doubt > 0 && !p.informed { // it is copying a table that it has lost, whose rows may have been renewed since they began
-			since = 0
+			since = mono.LongAgo
 		}
 		p.listen(now, row, since)
 	}
