@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/plan"
 )
 
@@ -47,7 +48,9 @@ func (c *chaos) probe(s *seat) {
 	refusal, recovering := errors.AsType[*engine.RecoveryError](unknown)
 	cutting := recovering && refusal.Cause == folder.CauseLog // a store that is closed for a cut proves nothing absent
 	explains := func(err error) bool {                        // a start whose sync has failed vouches for nothing
-		return c.spell.explains(err) || errors.Is(err, errSyncFailed) && s.channel.Status().DiskError != nil
+		// If that sync was to note a torn log, this lasts until the log is cut, a moment after the disk works again.
+		uncut := c.FailedSyncs > 0 && errors.Is(err, store.ErrDamaged) && s.channel.Mending() && s.channel.Status().Recovering != "" && !s.channel.Holds(last.id)
+		return uncut || c.spell.explains(err) || errors.Is(err, errSyncFailed) && s.channel.Status().DiskError != nil
 	}
 	switch {
 	case m.crashed:
