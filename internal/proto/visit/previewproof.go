@@ -106,6 +106,10 @@ func (q *Query) prove(now mono.Time) bool {
 	}
 	fresh := q.seats(q.fresh)
 	if len(open) == 0 && len(fresh) >= fleet.Quorum {
+		if q.miscounted() {
+			q.shun(now)
+			return false
+		}
 		return true
 	}
 	moved := q.seats(func(seat int) bool { return q.words[seat].had != nil && q.words[seat].view != q.view })
@@ -128,6 +132,17 @@ func (q *Query) prove(now mono.Time) bool {
 		}
 	}
 	return false
+}
+
+// miscounted reports whether a summary's source has counted under other records than the member and another keeper have. It may have
+// missed a ban or a redaction. That holds only for a query's first source, since records may change faster than a query starts over.
+func (q *Query) miscounted() bool {
+	papers := q.member.Papers()
+	if papers == nil || q.asked.Span != preview.Summary || slices.Contains(q.shunned[:], true) {
+		return false
+	}
+	current := func(w word) bool { return w.view == q.view && w.state.Records == papers.Digest() }
+	return q.replies[q.source].Records != papers.Digest() && slices.ContainsFunc(q.words[:], current)
 }
 
 // confirmed reports whether a second keeper has an ID of the page. One that has all the source's heads has their ancestors too, as far
