@@ -26,7 +26,7 @@ Now a refused reader waits for its three mirrors and for helpers, and does not l
 | Reads that the seats refused outside the guide | 12,500 | 0 |
 | Links begun between 35 and 50 s, when readers were waiting | 206 | About 10 |
 
-The two halves were measured only together. Each has its own test, which fails without it. Nine servers need 88 s for those bytes, since the packer is spared.
+The two halves were measured only together. Each has its own test, which fails without it. After them the lines of the nine keepers that do not pack were full until the end.
 
 Three choices can all be slow machines. So a reader adds a choice every 15 s, and comes to the seats in the end. That rule came after this measurement.
 
@@ -65,7 +65,7 @@ By arithmetic, a keeper of the whole now mirrors 12 quiet channels when all phon
 ## Why phones served so little
 
 **Our wrong guess was that mirrors hide the helpers.** They do not. Followers of mirrors offer themselves at the seats, and a reader that a mirror refuses or serves slowly asks the seats for helpers.
-With 2,000 phones and 45 mirrors, phones sent 270 Mbit/s beside the keepers' 650, 25 s into the load. With three keepers they sent four times as much as the keepers.
+With 2,000 phones and 45 mirrors, phones sent 270 Mbit/s beside the keepers' 650, 25 s into the load. That model's packer had too thin a line for its mirrors, which drove readers to helpers. With three keepers they sent four times as much as the keepers.
 
 The real runs have two other explanations, which we read from the code and the machines' counters and did not test apart.
 
@@ -75,6 +75,19 @@ The real runs have two other explanations, which we read from the code and the m
 We left that rule alone. Those phones shared machines that had no CPU to spare, and helping would have added to their packets. So **on the lab's machines the last wake rests on the keepers alone.**
 
 A quarter of the phones are behind symmetric NATs, and can use only helpers that know that they are public. A phone learns that from links, which followers do not have. That is open.
+
+## On real machines
+
+Run 7 had run 6's machines and all four changes, among others. Its sleepers woke more often, and its phones' disks filled 20 to 30 s into the last wake. **So it does not show that the backlog drains.** These are the median keeper's figures, and are real.
+
+| | Run 6 | Run 7 |
+| --- | --- | --- |
+| Requests for history a second, 20 s before the load, with no messages anywhere | 610 | 0 |
+| The same 20 to 40 s into the last wake | 710, rising to 2,600 | 260 |
+| Channels that the ninetieth percentile of keepers mirrored then | 32 | 20 |
+| Thousands of packets a second for about 340 Mbit/s | 68 to 85, at one keeper | 45 |
+
+At the start of run 7's last wake, the tenth and ninetieth percentile of the keepers sent 367 and 376 Mbit/s, of a budget of 374. Its phones helped again: a machine uploaded 41 Mbit/s in the sending phase, against 7.
 
 ## Not shown
 
