@@ -51,7 +51,7 @@ The profiles of the waking show `Keeper.Thawed` on each of the eight keepers tha
 By the cost of a hello, a keeper hung up on its whole fleet every 2 to 4 s. A later run of 100,000 phones had about as many, **and no silent siblings,** so this is not the whole cause.
 Each time all its mirrors lost their leases and their reads, and any long report began again. That may be why its output fell to a quarter. [The bug's entry](bugs/a-busy-node-takes-itself-for-frozen.md) has the fix.
 
-In the next real run of 100,000 phones, all 48 keepers counted no pause, and the profiles of the waking show no hello to another keeper. Their load had also fallen by over half, through another change.
+In the next real run of 100,000 phones, all 48 keepers counted no pause, and the profiles of the waking show no hello to another keeper. That is weak evidence: the phones' disks filled early in that waking, and the keepers had under half of the load.
 
 ### Keepers backed off under loss
 
