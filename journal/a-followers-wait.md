@@ -100,7 +100,23 @@ It is now skipped, and the share is 0.06 in the fed model, nearly all of it the 
 | Two keepers of 21, drawn at random, die every 5 s for 4 s | 526 | 885 |
 
 **The death of the whole fleet has got worse.** With long messages, its worst second had 5.0 and 4.0 s on seeds 21 and 22 before, and has 6.3 and 5.2 s now. The target is 2 s, and its return costs under 0.9 s.
-The newer build has many other changes too, and the cause was not traced. `peak-asleep-outage.toml` and `peak-asleep-triple.toml` were not run.
+`peak-asleep-outage.toml` and `peak-asleep-triple.toml` were not run.
+
+The cause is b7a8cec4, since which [a newcomer never links](joining-through-keepers.md) if its keepers have room. Both builds take as long to notice the death: half of the followers have left their keepers after 2.25 s.
+But they then link half as fast, probably because they remember no neighbours to dial. These counts are of seed 22, among 500 phones, 3 s after the death.
+
+| Build | Phones with a link | Ends of links |
+| --- | --- | --- |
+| The parent of b7a8cec4 | 486 | 5,936 |
+| b7a8cec4 | 432 | 2,982 |
+| That, with three walks again to find out whether a phone is public | 436 | 3,136 |
+| That, with newcomers that link again | 483 | 4,236 |
+| That, with both | 487 | 4,975 |
+| fc9a0711 | 434 | 2,932 |
+| fc9a0711, [dialling the guide's members although there is an introducer](patches/dial-the-guides-members.patch) | 484 | 11,511 |
+
+That patch takes the worst second from 5.4, 5.2 and 5.2 s to 4.1, 3.8 and 3.7 s on seeds 21 to 23. It is not applied. A keeper gives all its followers the same few addresses, so in the largest channel thousands would dial
+one phone, whenever they are turned away as well. We have not measured that, nor a channel in which most of those members sleep.
 
 | Real processes, one run each, on cores that others also used | Before | After |
 | --- | --- | --- |
