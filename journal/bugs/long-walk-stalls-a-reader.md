@@ -31,3 +31,9 @@ These are scripted worlds with a log of 20 MB, helpers, and busy keepers at firs
 | [End every walk after 250 ms](../patches/end-every-walk.patch) | Under 3 s | 106 s. Each walk spent its time on what the reader has, and brought one bundle. |
 | Send the wanted IDs ahead, and end a walk only before a long jump | Under 3 s | 472 s, a bundle for each holder's 2 s |
 | That, and the reader's patience doubles | Under 3 s | 31 s, or 4.4 s if the keepers are not busy |
+
+## Are there other stalls?
+
+We drew about 3,900 scripted worlds, with side branches in different orders, short steps, loss, thin lines, slow checks of signatures, a keeper that dies, and helpers that are slow, behind or vanish. Every reader ended its look.
+In 16 a reader got nothing for 8 to 23 s. In the two that we read, slow helpers of later slices had all the room, and the first slice had no holder.
+[Always giving that one room](../patches/first-slice-always-has-room.patch) took such worlds from 14 to 12 in 3,600, and the total time down by 0.5%, so it is not applied.
