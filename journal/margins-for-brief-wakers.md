@@ -86,3 +86,16 @@ We drew 1042 more from 98001000 and 98002000, with every change above. Three fai
 | 98002102 of `--brief --tunnels` | A report crossed a claim by 140 ms, after a search of the whole 30 s |
 | 98002230 of `--brief --tunnels` | A phone in a tunnel, at 31% loss and a round trip of 364 ms, was still catching up when the run ended. It lacked 10 messages. |
 | 98001309 of `--keepers --previews --mirrors` | A phone reported four messages as given up, and then got them with no mark. This is not traced. |
+
+A later sweep drew 5,790 seeds from 104000000, on four successive builds. About 5,000 were spread evenly over the plain mode, `--keepers`, `--brief`, `--brief --tunnels`, `--previews` and `--mirrors`.
+The others had `--attached`, `--mentions` or `--helpers`, or previews with another mode. Six failed:
+
+| Build | Seeds | Failed | What happened |
+| --- | --- | --- | --- |
+| 7e6b65e6 | 1,060 | 104220066 and 104220306 of `--previews` | The check did not know yet of the backlog that the keepers began with. It does now. |
+| cb7cbb12 | 1,030 | 104220492 of `--mirrors --mentions` | [Keepers whose clocks were set back dropped mentions](bugs/clock-set-back-drops-mentions.md). Fixed. |
+| | | 104180088 of `--brief` | A start could not sync, and a retry failed until the torn log was cut. The manual allows that, and so does the check now. |
+| ab9cb656 | 1,830 | 105200103 of `--brief --previews` | [A skip delivered parked messages out of order](bugs/skip-delivers-between-its-waivers.md). Fixed. |
+| f0378705 | 1,870 | 107210067 of `--brief --tunnels` | A report of a missing message crossed the message, which a keeper had got 95 ms earlier |
+
+At 7e6b65e6 seed 98001309 passes, with real and with mock ciphers. Seed 91019992 fails at 6 of 12 timings, and 93300137 still fails: after its first two minutes its two phones link in about ten wakes, each time in the wake's last second.
