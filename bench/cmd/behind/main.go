@@ -30,7 +30,8 @@ func main() {
 
 // run alternates the builds. A run that breaks a promise does not end the others, but makes the command fail at the end.
 func run(ctx context.Context) error {
-	repeats := flag.Int("repeats", 3, "runs of each build, on seeds from 1")
+	repeats := flag.Int("repeats", 3, "runs of each build")
+	firstSeed := flag.Int("seed", 1, "the seed of the first run; each repeat takes the next")
 	folder := flag.String("out", "behind", "the `folder` for scenarios and reports")
 	flag.Parse()
 	w, known := workloads[flag.Arg(0)]
@@ -46,7 +47,7 @@ func run(ctx context.Context) error {
 	}
 	fmt.Println("build,seed," + w.columns + ",promises_held")
 	var broken []error
-	for seed := 1; seed <= *repeats; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*repeats; seed++ {
 		for _, b := range builds {
 			name := fmt.Sprintf("%s-%s-seed%d", flag.Arg(0), b.Name, seed)
 			o, err := w.measure(ctx, b, filepath.Join(*folder, name), seed)

@@ -17,13 +17,14 @@ import (
 	"kestrel.example/skein/bench/labrun"
 )
 
-// sweep is the whole experiment: every build at every rate, on seeds 1 to repeats.
+// sweep is the whole experiment: every build at every rate, on repeats seeds from firstSeed.
 type sweep struct {
-	builds  []labrun.Build
-	rates   []int
-	repeats int
-	load    workload
-	folder  string
+	builds    []labrun.Build
+	rates     []int
+	repeats   int
+	firstSeed int
+	load      workload
+	folder    string
 }
 
 func main() {
@@ -43,6 +44,7 @@ func parseFlags() (sweep, error) {
 	var s sweep
 	rates := flag.String("rates", "100,200,300,600,900", "the offered loads, in `messages` a second")
 	flag.IntVar(&s.repeats, "repeats", 3, "runs of each build at each rate")
+	flag.IntVar(&s.firstSeed, "seed", 1, "the seed of the first run; each repeat takes the next")
 	flag.IntVar(&s.load.phones, "phones", 240, "members of the channel")
 	flag.DurationVar(&s.load.warmup, "warmup", 20*time.Second, "time before the load")
 	flag.DurationVar(&s.load.duration, "duration", 30*time.Second, "how long the load lasts")
@@ -73,7 +75,7 @@ func (s sweep) run(ctx context.Context) error {
 	fmt.Println("build,seed,rate,offered_per_s,goodput_per_s,backlog,drain_s,confirm_p99_ms,refused,lost,promises_held")
 	results := map[string][]result{}
 	var broken []error
-	for seed := 1; seed <= s.repeats; seed++ {
+	for seed := s.firstSeed; seed < s.firstSeed+s.repeats; seed++ {
 		for _, rate := range s.rates {
 			for _, b := range s.builds {
 				name := fmt.Sprintf("%s-rate%d-seed%d", b.Name, rate, seed)
