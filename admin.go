@@ -17,8 +17,8 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/moderate"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store"
 )
 

@@ -13,9 +13,9 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/acllog"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/minutes"
-	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -180,7 +180,7 @@ func (r *reader) meetChange(count int) int {
 }
 
 // change returns the entry that a reader gets for a change.
-func (c *Channel) change(at minutes.Place) *Message {
+func (c *Channel) change(at acllog.Place) *Message {
 	state, _ := c.inner.Policy() // only an owned channel has changes
 	change := &Change{Keys: []Key{}, Posts: []PostID{}}
 	for _, key := range at.Change.Keys {

@@ -13,7 +13,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/proto/feed/preview"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -155,12 +155,12 @@ func (c *Channel) fetchPreview(ctx context.Context, asked preview.Request) (*pre
 	return reply, nil
 }
 
-// askKeepers is runErrand for a newcomer too, which may have yet to hear of the channel's fleet.
+// askKeepers is runQuorumCall for a newcomer too, which may have yet to hear of the channel's fleet.
 func (c *Channel) askKeepers(ctx context.Context, start func(now mono.Time, done func(error)) (stop func())) error {
 	if err := c.awaitFleet(ctx); err != nil {
 		return err
 	}
-	err := c.runErrand(ctx, start)
+	err := c.runQuorumCall(ctx, start)
 	if errors.Is(err, engine.ErrOldKeepers) {
 		return fmt.Errorf("%w: %w", ErrNoKeepers, err)
 	}

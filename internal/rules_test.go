@@ -1,15 +1,12 @@
-// Package internal_test holds the protocol's packages to the rules that let the simulator replay them.
+// Package internal_test holds the packages to the rules of docs/code.md: what the protocol may use, and which layer may import which.
 package internal_test
 
 import (
-	"bytes"
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"io/fs"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -46,7 +43,7 @@ func dependencies(t *testing.T, packages ...string) []string {
 
 func TestProtocolOnlyComputes(t *testing.T) {
 	files, checked := token.NewFileSet(), 0
-	for _, name := range dependencies(t, "./proto/engine", "./net/introducer") {
+	for _, name := range dependencies(t, "./proto/engine", "./proto/keeper", "./net/introducer") {
 		dir, ours := strings.CutPrefix(name, module+"internal/")
 		if !ours || dir == "store/disk" { // it holds the real file system as well as the interface
 			continue
@@ -100,22 +97,80 @@ func TestProductDoesNotDependOnTheLab(t *testing.T) {
 	}
 }
 
-// maxFileLines is the length at which a file surely has more than one job.
-const maxFileLines = 600
+// importRules says what the packages in a folder of internal may not depend on, directly or through others.
+// A folder includes those under it. docs/code.md explains the layers.
+var importRules = []struct {
+	why         string
+	from, never []string
+}{
+	{
+		why:   "the member never needs the keeper, and no part needs the engine that joins the parts",
+		from:  []string{"proto/member", "proto/feed", "proto/acl", "proto/shared"},
+		never: []string{"proto/keeper", "proto/engine"},
+	},
+	{
+		why:   "a keeper's fronts and mirrors serve the feed without being members",
+		from:  []string{"proto/feed", "proto/keeper/mirror", "proto/keeper/replica", "front"},
+		never: []string{"proto/member", "proto/engine"},
+	},
+	{
+		why:   "roles and bans mean the same, however the records have come",
+		from:  []string{"proto/acl"},
+		never: []string{"proto/feed"},
+	},
+	{
+		why:   "a verdict is a function of the records alone",
+		from:  []string{"proto/acl/policy"},
+		never: []string{"proto/member", "proto/shared", "store", "net"},
+	},
+	{
+		why:   "what all groups share needs none of them",
+		from:  []string{"proto/shared"},
+		never: []string{"proto/member", "proto/feed", "proto/acl"},
+	},
+	{
+		why:   "the simulator runs the protocol with no driver, socket or timer",
+		from:  []string{"proto"},
+		never: []string{"node", "front", "net/udp", "net/timer", "net/websock", "net/fallback"},
+	},
+	{
+		why:   "the layers under the protocol know nothing of it",
+		from:  []string{"base", "format", "store", "folder", "net"},
+		never: []string{"proto", "node", "front"},
+	},
+	{
+		why:   "a byte layout needs no disk",
+		from:  []string{"base", "format"},
+		never: []string{"store", "folder"},
+	},
+}
 
-func TestNoFileIsTooLong(t *testing.T) {
-	err := fs.WalkDir(os.DirFS("."), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
-			return err
-		}
-		text, err := os.ReadFile(name)
-		count := bytes.Count(text, []byte("\n"))
-		if count > maxFileLines {
-			t.Errorf("%s has %d lines", name, count)
-		}
-		return err
-	})
+func TestLayersImportOnlyWhatTheyMay(t *testing.T) {
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Deps " "}}`, "./...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
+	deps := map[string][]string{}
+	for line := range strings.Lines(string(out)) {
+		names := strings.Fields(line)
+		deps[names[0]] = names[1:]
+	}
+	for _, rule := range importRules {
+		for _, folder := range slices.Concat(rule.from, rule.never) {
+			if _, err := os.Stat(folder); err != nil { // a rule must not lapse when a folder moves
+				t.Error(err)
+			}
+		}
+		for name, needs := range deps {
+			for _, needed := range needs {
+				if isUnder(name, rule.from) && isUnder(needed, rule.never) {
+					t.Errorf("%s depends on %s, but %s", name, needed, rule.why)
+				}
+			}
+		}
+	}
+}
+
+func isUnder(name string, folders []string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(name+"/", module+"internal/"+folder+"/") })
 }

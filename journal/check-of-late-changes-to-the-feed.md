@@ -7,7 +7,7 @@ A model that had written none of them read the changes below in about ten minute
 **The change makes a wrong give-up likelier.** A short stay is made up from the break before it, on the ground that keepers stay in the search meanwhile.
 The change raises that credit from 1.5 s to 6 s, also where no neighbour is a keeper. The neighbour's own search proves nothing about a holder that has come back since.
 
-The figures are from scripted members of `internal/proto/history`, not from whole nodes. The searcher consents to giving up, and its only neighbour has given the ID up.
+The figures are from scripted members of `internal/proto/member/history`, not from whole nodes. The searcher consents to giving up, and its only neighbour has given the ID up.
 A holder is 2, 3, 4 or 7 links away, and is there in every stay. It claims the ID but never delivers it, which a real holder might. Breaks last 20 s, and 10% or 20% of frames are lost.
 
 | Runs of 800 in which the ID was given up | Stays of 0.9 s, before / after | 1.4 s | 2 s |

@@ -58,7 +58,7 @@ A visitor sends a page of over 3,000 bytes to one keeper, chosen by its key. A l
 | With the feed | 0.2 s | 2.1 s | 4.7 s |
 | If a later seat packs a long page after 0.5 s | 0.2 s | 0.6 s | 0.6 s |
 
-`TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt` shows it.
+`TestAClientsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt` shows it.
 
 ## The tests that the changes edited
 
@@ -68,7 +68,7 @@ A visitor sends a page of over 3,000 bytes to one keeper, chosen by its key. A l
 | `TestABacklogThatOnlyOneKeeperHasIsPacked…` | It had moved from seat 0 to seat 1. It now runs all three. |
 | `TestTheFirstLiveSeatPacksABacklogOnce` | Stricter: one copy in place of 1.25 |
 | `latekeeper_test.go` | **Partly.** It is stricter for a wait of 1 s, but had lost that a keeper which is a little late gives backlogs less. `TestALateEngineGivesBacklogsLittleOfEachStep` has that now. |
-| `TestABusyKeeperServesFirstThoseThatWaitInSync`, since renamed to `TestAVisitorThatWaitsInSyncAsksBusyKeepersAgainSooner` | **No.** Its keepers used to stay busy, and serve only the caller of `Sync`. The feed has no such priority, so it checks only that this caller asks again sooner. |
+| `TestABusyKeeperServesFirstThoseThatWaitInSync`, since renamed to `TestAClientThatWaitsInSyncAsksBusyKeepersAgainSooner` | **No.** Its keepers used to stay busy, and serve only the caller of `Sync`. The feed has no such priority, so it checks only that this caller asks again sooner. |
 | The two bounds in `help_test.go` | **No**: 25 and 20 round trips had become 55 and 50. The change that reads from several holders has restored both. |
 | `TestABacklogComesOnce` | Yes for time, and stricter for bytes (1.1 in place of 1.5). It no longer asks that all three keepers send, by design. |
 | `TestAQueueThatGrowsIsNoJitter` | **No**: it bounded only the median wait. It now bounds nine tenths of the packets by the same 100 ms, and they wait up to 82 ms. |

@@ -70,7 +70,7 @@ Each was planted alone, and run against the tests of its area, not the whole sui
 
 | Bug | Fails |
 | --- | --- |
-| Giving up borrows an empty cut | `TestWaiverBorrowsACutOrElseMarksAllLowerMessages` |
+| Giving up borrows an empty cut | `TestSkipMarkerBorrowsACutOrElseMarksAllLowerMessages` |
 | A message that is left out of a packed bundle is not reported, in the store | `TestForgettingIsExactOnBothSides` |
 | The same, in the engine | Nothing. Now `TestMessageThatIsLeftOutOfAPackedBundleIsReportedByID` |
 | A start from now believes any height | `TestStartReachesNoHigherThanMostNeighboursSay` |

@@ -23,7 +23,7 @@ The first row caused the fourth and fifth.
 | Lend a span of heights, as a fetch does | Not built. A low branch takes a pair of wakes for each guess at its depth. |
 | **The lender walks its log** | Below. |
 
-Simulated, with wakes of 2 to 15 s, each in a new process (`internal/proto/visit/loanrule_test.go`):
+Simulated, with wakes of 2 to 15 s, each in a new process (`internal/proto/feed/rpc/loanrule_test.go`):
 
 | Story | Before | After |
 | --- | --- | --- |

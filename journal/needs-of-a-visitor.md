@@ -9,7 +9,7 @@ in which a phone that only visits went without a confirmed message, or left anot
 | --- | --- |
 | Every wake links | Cured seven of eleven cases on visits and holes (real, one run each). A phone that sleeps when `Sync` returns still has no link by then, and all wakes pay. |
 | Teach the visit each mechanism | Not built. Each copy is a further place to forget something. Only given-up IDs and low branches went this way, since both are a fetch by name. |
-| **One list of needs. Each makes the phone link at once, and holds its `Sync` briefly.** | All ten pass (real). A new need is a row in `proto/need`, and a line where it arises. |
+| **One list of needs. Each makes the phone link at once, and holds its `Sync` briefly.** | All ten pass (real). A new need is a row in `proto/shared/linkplan`, and a line where it arises. |
 
 The hold is 1.5 s and eight round trips, since a holder that stayed for 2 s had served the search. It ends when the need is met, and never fails the call.
 

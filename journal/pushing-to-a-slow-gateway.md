@@ -3,7 +3,7 @@
 **The problem.** Each keeper had up to 256 posts in flight, each with a timeout of 5 s. A model that tried public bug reports on Skein put three keepers before a gateway that works through 25 posts a second and loses none
 (`cases/load/slow_gateway_melts_down.py`). The queue that they made outlasted their timeout, so they repeated what the gateway still carried out, and never recovered.
 
-**The choice** is a window like TCP's, driven by delay (`internal/proto/push/window.go`). At first it started at 16, and doubled in each round trip up to 256. It halved, once for each round, when an answer took a second longer than the gateway's quickest.
+**The choice** is a window like TCP's, driven by delay (`internal/proto/feed/push/window.go`). At first it started at 16, and doubled in each round trip up to 256. It halved, once for each round, when an answer took a second longer than the gateway's quickest.
 
 Real processes, 400 pushes to phones that never come, so that up to 1,600 posts are due with the reminders. Old and new ran in turn, three times each, partly on a busy machine:
 

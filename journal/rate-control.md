@@ -21,7 +21,7 @@ whole channel, and the bench could not have shown them, since it has no queue on
 ## Three controllers
 
 All three get the same samples, the same jitter estimate and the same three-neighbour rule. They are side by side in 57e8bbd
-(`go test ./internal/proto/pace -v -design N`).
+(`go test ./internal/proto/shared/pace -v -design N`).
 
 - **Delivery rate**, like BBR's estimate: on a standing queue, cut to what the line carried, pause until it has drained, and climb slowly near that knee.
 - **Standing queue**, Copa's rule: each round trip, move towards the rate that keeps 3 KB in the queue, ever faster in one direction.

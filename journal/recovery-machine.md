@@ -7,7 +7,7 @@ No rule could be tested without a whole simulated channel, and each fix had put 
 
 ## The design
 
-`internal/proto/recovery` has one `Machine` for each channel. Its inputs are calls: `Examine` with the `Evidence` of the files, `FoundOwn`, `Review`, `GiveUp`, `Wrote` and `Returned`.
+`internal/proto/member/recovery` has one `Machine` for each channel. Its inputs are calls: `Examine` with the `Evidence` of the files, `FoundOwn`, `Review`, `GiveUp`, `Wrote` and `Returned`.
 Its answer is `Refuses`. It knows members only by their IDs, so a script stands in for the mesh, the roll, the syncer and the store.
 
 `folder.Cause` is a short name. Reading accepts the sentences of formats 3 and 4, and the next write replaces them. The status still shows the same sentences.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // serve returns a gateway at a server, and what posts to a path there.

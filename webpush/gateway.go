@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/pushbody"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"testing"
 
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 func target(endpoint string) push.Target {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/internal/unmet"
 )
 

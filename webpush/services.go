@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // NewService returns the gateway for a browser's or a phone's own push service, whose endpoints lie under a URL. Its host may begin

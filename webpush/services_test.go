@@ -9,7 +9,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/webpush"
 )
 

@@ -15,7 +15,7 @@ import (
 	"kestrel.example/skein/internal/app/operator"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 type fleetCommand struct {
@@ -80,7 +80,7 @@ func (c *fleetStatusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	list, reports, err := operator.AskAll(ctx, key, list, seat.StatusRequest())
+	list, reports, err := operator.AskAll(ctx, key, list, replica.StatusRequest())
 	if err != nil {
 		return err
 	}

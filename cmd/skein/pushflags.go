@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/webpush"
 )
 

@@ -79,8 +79,8 @@ func (s *Settings) follow(l line) bool {
 	if s.Mark != (wire.FolderMark{}) { // the upgrade draws one for the rest
 		s.DrawMark(rand.New(rand.NewPCG(l.Secret, kinship.Line)))
 	}
-	if s.Roll.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the roll
-		s.Roll.Self = frame.Name{}
+	if s.MemberList.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the member list
+		s.MemberList.Self = frame.Name{}
 	}
 	if !s.Unopened {
 		s.EarlierScopes = slices.Concat([]Scope{s.Scope()}, s.EarlierScopes[:min(len(s.EarlierScopes), maxEarlierScopes-1)])

@@ -9,9 +9,9 @@ import (
 
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/guest"
-	"kestrel.example/skein/internal/proto/reconcile"
-	"kestrel.example/skein/internal/proto/recovery"
+	"kestrel.example/skein/internal/proto/member/fleetclient"
+	"kestrel.example/skein/internal/proto/member/reconcile"
+	"kestrel.example/skein/internal/proto/member/recovery"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -43,7 +43,7 @@ var fates = map[string]string{
 	// These may be untrue of an older log.
 	"MaybeShortened": "LR", "Proven": "LR", "Recovery": "LR", "Shortened": "LR",
 	// These say who has the folder, and since when.
-	"MadeAt": "LD", "Overtaken": "LD", "Resuming": "LD", "Roll": "LD",
+	"MadeAt": "LD", "Overtaken": "LD", "Resuming": "LD", "MemberList": "LD",
 	// Each copy has a chain and an ID of its own.
 	"Mark": "LRD", "Number": "LRD", "PriorMark": "LRD", "Restored": "LRD", "Written": "LRD",
 }
@@ -59,7 +59,7 @@ var events = map[string]func(*folder.Settings) error{
 	"F": func(s *folder.Settings) error {
 		subscription := s.Fleet.Subscription // it would be offered to the keepers
 		s.Fleet.Subscription = nil
-		guest.New(guest.Config{Settings: s}, nil).FleetReplaced()
+		fleetclient.New(fleetclient.Config{Settings: s}, nil).FleetReplaced()
 		s.Fleet.Subscription = subscription
 		return nil
 	},

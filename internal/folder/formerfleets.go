@@ -47,7 +47,7 @@ func (t *Told) PutFormer(f FormerFleet) {
 // FarewellTo returns the end of this device's subscription at a former fleet.
 func (s *Settings) FarewellTo(f FormerFleet) Farewell {
 	return Farewell{
-		Channel: s.Secret.Channel(), FormerFleet: f.Key, List: f.List, Unit: s.Unit(), Heir: s.Fleet.Marked().Heir, Known: true,
+		Channel: s.Secret.Channel(), FormerFleet: f.Key, List: f.List, Unit: s.Unit(), Successor: s.Fleet.Marked().Successor, Known: true,
 		Introducers: IntroducerTexts(s.Introducers, s.IntroducerNames), SweptAt: f.SweptAt, LeftAt: f.RetiredAt,
 	}
 }

@@ -97,7 +97,7 @@ func finishLeaving(fsys disk.FS, id wire.ChannelID, keep func() error) error {
 		return err
 	}
 	// The mark goes last, or a power loss could bring the channel back from its spare.
-	if err := removeInTurn(fsys, id, parkedExt, neighboursExt, headsExt, secondHeadsExt, sentExt, rollExt, spareExt); err != nil {
+	if err := removeInTurn(fsys, id, parkedExt, neighboursExt, headsExt, secondHeadsExt, sentExt, memberListExt, spareExt); err != nil {
 		return err
 	}
 	if err := keep(); err != nil {

@@ -49,9 +49,9 @@ type Told struct {
 	// Overtaken is the last that was still pending then, and Older holds those before it. Each refusal has the latest owed again.
 	Overtaken *Subscription   `json:"overtaken,omitempty"`
 	Older     []*Subscription `json:"older,omitempty"`
-	// Marked is true once the member's subscriptions have a push.Mark, which Heir goes into.
-	Marked bool              `json:"marked,omitempty"`
-	Heir   fleet.EndpointSum `json:"heir,omitempty"`
+	// Marked is true once the member's subscriptions have a push.Mark, which Successor goes into.
+	Marked    bool              `json:"marked,omitempty"`
+	Successor fleet.EndpointSum `json:"heir,omitempty"`
 	// Heard is true once they have taken any of those.
 	Heard bool `json:"heard,omitempty"`
 	// SweptAt is when the app ended all the key's subscriptions, and ResumedAt when it ended a pause. Both are serials, or 0 once told.
@@ -73,9 +73,9 @@ func (f *Fleet) Marked() Told {
 	switch {
 	case told.Marked || f.Subscription == nil:
 	case f.Pending || !f.Subscription.Live():
-		told.Heir = fleet.AnyEndpoint
+		told.Successor = fleet.AnyEndpoint
 	default:
-		told.Heir = fleet.SumOf(f.Subscription.Endpoint)
+		told.Successor = fleet.SumOf(f.Subscription.Endpoint)
 	}
 	told.Marked = true
 	return told
@@ -137,10 +137,10 @@ func (m *Membership) Unit() fleet.Unit {
 
 // Farewell is the end of a subscription that a folder owes the keepers of a channel that it has left. It does not open the channel.
 type Farewell struct {
-	Channel [len(wire.ChannelID{})]byte `json:"channel"`
-	List    []byte                      `json:"list"`
-	Unit    fleet.Unit                  `json:"unit"`
-	Heir    fleet.EndpointSum           `json:"heir,omitempty"`
+	Channel   [len(wire.ChannelID{})]byte `json:"channel"`
+	List      []byte                      `json:"list"`
+	Unit      fleet.Unit                  `json:"unit"`
+	Successor fleet.EndpointSum           `json:"heir,omitempty"`
 	// SweptAt is that of Told.
 	SweptAt uint64 `json:"all_ended_at,omitempty"`
 	// Introducers are the channel's, whose tunnels may be the only way to the keepers.
@@ -171,7 +171,7 @@ func (s *Settings) Farewell() *Farewell {
 		return nil
 	}
 	farewell := &Farewell{
-		Channel: s.Secret.Channel(), List: s.Fleet.List, Unit: s.Unit(), Heir: s.Fleet.Marked().Heir, Known: s.Fleet.Subscription != nil || s.Fleet.Told.Unended,
+		Channel: s.Secret.Channel(), List: s.Fleet.List, Unit: s.Unit(), Successor: s.Fleet.Marked().Successor, Known: s.Fleet.Subscription != nil || s.Fleet.Told.Unended,
 		Introducers: IntroducerTexts(s.Introducers, s.IntroducerNames), SweptAt: s.Fleet.Told.SweptAt,
 	}
 	for _, former := range s.Fleet.Told.Former {

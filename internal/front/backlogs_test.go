@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 func TestALateEngineGivesBacklogsLittleOfEachStep(t *testing.T) {
@@ -22,11 +22,11 @@ func TestALateEngineGivesBacklogsLittleOfEachStep(t *testing.T) {
 			b.converse(50 * time.Millisecond)
 		}
 		<-b.steps
-		taken := map[visit.Class]int{}
+		taken := map[rpc.Class]int{}
 		for _, r := range (<-b.steps).Requests {
-			taken[visit.ClassOf(r.Body)]++
+			taken[rpc.ClassOf(r.Body)]++
 		}
-		if taken[visit.Light] != 30 || taken[visit.Deposit] != 30 || taken[visit.Backlog] == 0 || taken[visit.Backlog] > 30/8 {
+		if taken[rpc.Light] != 30 || taken[rpc.Deposit] != 30 || taken[rpc.Backlog] == 0 || taken[rpc.Backlog] > 30/8 {
 			t.Errorf("of 30 requests in each class, the step takes %v", taken)
 		}
 	})

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // A signature costs half as much in a batch of fairBatch as alone, and batches of over checkBatch gain little more.
@@ -18,7 +18,7 @@ const checkSpacing = time.Millisecond
 // core. A second begins only when a fair batch waits, so batches form as soon as one is busy.
 func (g *Group) checkDeposits() {
 	var items []item
-	var deposits []*visit.Precheck
+	var deposits []*rpc.Precheck
 	for {
 		select {
 		case <-g.stopping:

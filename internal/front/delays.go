@@ -4,7 +4,7 @@ import (
 	"kestrel.example/skein/internal/base/latency"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // Delays says how long the requests have taken since the start. The first three run from a request's arrival in the socket
@@ -38,7 +38,7 @@ func (f *front) timedPost(c class, request []byte) session.Poster {
 		into = &f.delays.Deposits
 	case c == backlogs:
 		into = &f.delays.Backlogs
-	case visit.IsLook(request):
+	case rpc.IsLook(request):
 		into = &f.delays.Looks
 	default: // such as a watch, which is meant to wait
 		return f.post

@@ -18,7 +18,7 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/net/udp"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 const (
@@ -72,7 +72,7 @@ type front struct {
 	// wall is the time of the present turn. Out and notes gather what it yields.
 	wall  time.Time
 	out   udp.Batch
-	notes []visit.LookNote
+	notes []rpc.LookNote
 }
 
 func newFront(g *Group, port udp.Port) *front {
@@ -246,7 +246,7 @@ func (f *front) handle(now mono.Time, request session.Request) {
 		further = g.config.ChecksWait()
 	}
 	shed := g.inbox.shedding(c, further)
-	if shed > 0 && shed > visit.Rank(request.From(), request.Body, f.wall) && f.postpone(now, c, request) {
+	if shed > 0 && shed > rpc.Rank(request.From(), request.Body, f.wall) && f.postpone(now, c, request) {
 		f.counts.TurnedAway++
 		return
 	}

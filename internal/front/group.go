@@ -1,7 +1,7 @@
 // Package front stands between a keeper's engine and the network, so that the keeper can use all its cores.
 //
 // Each front has a socket on the keeper's port, and the sessions of the phones whose packets the kernel sends to that socket.
-// It decrypts, acknowledges and repeats, resumes sessions, and answers looks from the [visit.Board], all without the engine's
+// It decrypts, acknowledges and repeats, resumes sessions, and answers looks from the [rpc.Board], all without the engine's
 // lock. Everything else waits in the inbox, from which one goroutine feeds the engine: other requests, the packets of links,
 // and the sessions with other keepers.
 //
@@ -9,7 +9,7 @@
 //	           ^  ^------ board <---------------------'  |
 //	           '--------- answers <-- held until the step has ended
 //
-// The package has only goroutines and queues. The protocol that they run is that of packages session and visit, which the
+// The package has only goroutines and queues. The protocol that they run is that of packages session and rpc, which the
 // simulator drives too. journal/keeper-fronts.md has the measurements.
 package front
 
@@ -27,7 +27,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/net/udp"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // Work is what the engine is to handle in one step.
@@ -36,11 +36,11 @@ type Work struct {
 	Datagrams []udp.Datagram
 	Requests  []session.Request
 	// Deposits holds the further requests, which have been checked.
-	Deposits []*visit.Precheck
+	Deposits []*rpc.Precheck
 	// CallsBack are those of [session.Request.Back].
 	CallsBack []func(mono.Time)
 	// Notes must be delivered before the requests.
-	Notes []visit.LookNote
+	Notes []rpc.LookNote
 	// Waited is for how long the keeper's packets wait at present.
 	Waited time.Duration
 }
@@ -50,7 +50,7 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// Ports has one for each front. The group's owner closes their socket.
 	Ports []udp.Port
-	Board *visit.Board
+	Board *rpc.Board
 	Codec wire.Codec
 	// Rate is how many bytes a second all the fronts together may send. Only streams wait for that budget.
 	Rate float64

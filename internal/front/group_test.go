@@ -19,7 +19,7 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/net/udp"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // The first bytes of packets, and of requests.
@@ -51,8 +51,8 @@ type bench struct {
 func run(t *testing.T, test func(*testing.T, *bench)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		b, board, over := &bench{began: time.Now(), coming: make(chan udp.Datagram), steps: make(chan Work)}, new(visit.Board), make(chan struct{})
-		board.Update(b.now(), time.Now(), visit.Standings{List: 1}, func() visit.Leases { return visit.Leases{} })
+		b, board, over := &bench{began: time.Now(), coming: make(chan udp.Datagram), steps: make(chan Work)}, new(rpc.Board), make(chan struct{})
+		board.Update(b.now(), time.Now(), rpc.Standings{List: 1}, func() rpc.Leases { return rpc.Leases{} })
 		b.Group = New(Config{
 			Key: keeperKey, Ports: []udp.Port{b}, Board: board, Now: b.now, Wall: time.Now, Log: slog.Default(),
 			ChecksWait: func() time.Duration { return b.checksWait },

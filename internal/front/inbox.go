@@ -10,7 +10,7 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/net/udp"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // class is one of the inbox's queues.
@@ -20,7 +20,7 @@ const (
 	// ofFleet holds the packets of sessions with other keepers. Their polls are among those, and must not wait behind the links of all their channels.
 	ofFleet class = iota
 	ofFleetLinks
-	// The next three hold requests, by their visit.Class.
+	// The next three hold requests, by their rpc.Class.
 	light
 	deposits
 	backlogs
@@ -44,21 +44,21 @@ const (
 	backlogSlack = 2
 	// A class holds up to room items, of up to roomBytes together. Up to noteRoom notes wait beside them.
 	room, roomBytes, noteRoom = 1 << 14, 32 << 20, 1 << 14
-	// From a wait of shedFirst the requests of the lowest visit.Rank are postponed, and at shedAll all are. So the wait settles where as many
+	// From a wait of shedFirst the requests of the lowest rpc.Rank are postponed, and at shedAll all are. So the wait settles where as many
 	// are taken as the engine can serve. A caller that is postponed asks again, and meanwhile costs no memory.
 	shedFirst, shedAll = 400 * time.Millisecond, 1600 * time.Millisecond
 	// After staleAfter, the packet of a link has been sent again or given up.
 	staleAfter = 250 * time.Millisecond
 )
 
-func classOfRequest(request []byte) class { return light + class(visit.ClassOf(request)) }
+func classOfRequest(request []byte) class { return light + class(rpc.ClassOf(request)) }
 
 // item is a datagram, a request or a call back.
 type item struct {
 	datagram udp.Datagram
 	request  session.Request
 	// deposit holds the request again, if that is checked before the engine takes it.
-	deposit *visit.Precheck
+	deposit *rpc.Precheck
 	call    func(mono.Time)
 	since   time.Time
 }
@@ -76,7 +76,7 @@ type inbox struct {
 	mu     sync.Mutex
 	queues [classes][]item
 	bytes  [classes]int
-	notes  []visit.LookNote
+	notes  []rpc.LookNote
 	// waits holds those of the requests that have been taken.
 	waits latency.Histogram
 	// unchecked holds the items that join the queue of deposits after their checks, and checking counts those that are being checked.
@@ -107,8 +107,8 @@ func (in *inbox) putDatagram(d udp.Datagram, packet []byte, ofKeeper bool) {
 
 // putRequest reports whether there was room.
 func (in *inbox) putRequest(c class, r session.Request) bool {
-	if visit.WorthPrechecking(r) {
-		return in.put(c, item{request: r, deposit: &visit.Precheck{Request: r}})
+	if rpc.WorthPrechecking(r) {
+		return in.put(c, item{request: r, deposit: &rpc.Precheck{Request: r}})
 	}
 	return in.put(c, item{request: r})
 }
@@ -149,7 +149,7 @@ func (in *inbox) count(c class) int {
 }
 
 // putNotes copies them, or drops them if too many wait.
-func (in *inbox) putNotes(notes []visit.LookNote) {
+func (in *inbox) putNotes(notes []rpc.LookNote) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if len(in.notes) < noteRoom {
@@ -205,7 +205,7 @@ func (in *inbox) pop(c class) item {
 	return first
 }
 
-// shedding returns the visit.Rank under which a class's requests are postponed, given a further wait that follows the inbox.
+// shedding returns the rpc.Rank under which a class's requests are postponed, given a further wait that follows the inbox.
 // It is 0 or less while there is time and room for all, and reaches 1 before the class is full.
 func (in *inbox) shedding(c class, further time.Duration) float64 {
 	byTime := float64(in.wait(c)+further-shedFirst) / float64(shedAll-shedFirst)

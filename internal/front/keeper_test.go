@@ -14,14 +14,14 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/dialin"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 	"kestrel.example/skein/internal/store/disk"
 )
 
 // These tests run real keepers. They are meant for the race detector too.
 
-// visitor makes bare calls about one channel.
-type visitor struct {
+// phone makes bare calls about one channel.
+type phone struct {
 	*dialin.Client
 	ctx     context.Context
 	key     ed25519.PrivateKey
@@ -29,9 +29,9 @@ type visitor struct {
 	keepers []fleet.Keeper
 }
 
-func newVisitor(t *testing.T, f Fleet, member *Member, key ed25519.PrivateKey) *visitor {
+func newClient(t *testing.T, f Fleet, member *Member, key ed25519.PrivateKey) *phone {
 	t.Helper()
-	v := &visitor{Must(dialin.Open(key)), Context(t), key, Must(invite.Parse(member.Invite().String())).Secret.Link(), Must(fleet.ParsePass(f.Pass)).List.Keepers}
+	v := &phone{Must(dialin.Open(key)), Context(t), key, Must(invite.Parse(member.Invite().String())).Secret.Link(), Must(fleet.ParsePass(f.Pass)).List.Keepers}
 	t.Cleanup(func() { Check(v.Close()) })
 	return v
 }
@@ -42,9 +42,9 @@ func newKey() ed25519.PrivateKey {
 }
 
 // look returns the height of a keeper's highest head.
-func (v *visitor) look(keeper int) (top uint64, refusal fleet.Refusal) {
+func (v *phone) look(keeper int) (top uint64, refusal fleet.Refusal) {
 	answered := false
-	call := visit.LookCall(v.secret, wire.KeyOf(v.key), v.keepers[keeper], func(_ fleet.View, heads []wire.ID, r fleet.Refusal) {
+	call := rpc.LookCall(v.secret, wire.KeyOf(v.key), v.keepers[keeper], func(_ fleet.View, heads []wire.ID, r fleet.Refusal) {
 		if answered, refusal = true, r; len(heads) > 0 {
 			top = heads[len(heads)-1].Height
 		}
@@ -56,10 +56,10 @@ func (v *visitor) look(keeper int) (top uint64, refusal fleet.Refusal) {
 }
 
 // deposit returns once a keeper has given a receipt.
-func (v *visitor) deposit(keeper int, b *wire.Bundle) {
+func (v *phone) deposit(keeper int, b *wire.Bundle) {
 	for had := false; !had; {
 		answered := false
-		v.Call(v.Now(), visit.DepositCall(v.secret, wire.KeyOf(v.key), v.keepers[keeper], b, func(_ fleet.View, has bool, _ fleet.Refusal) { answered, had = true, has }))
+		v.Call(v.Now(), rpc.DepositCall(v.secret, wire.KeyOf(v.key), v.keepers[keeper], b, func(_ fleet.View, has bool, _ fleet.Refusal) { answered, had = true, has }))
 		Check(v.Await(v.ctx, func() bool { return answered }))
 	}
 }
@@ -67,12 +67,12 @@ func (v *visitor) deposit(keeper int, b *wire.Bundle) {
 func TestNoLookIsBehindAReceipt(t *testing.T) {
 	f, ann := StartFleet(t, ""), Found(t)
 	Check(ann.AttachFleet(Context(t), f.Pass))
-	author := newVisitor(t, f, ann, newKey())
+	author := newClient(t, f, ann, newKey())
 	var receipted atomic.Uint64
 	var over atomic.Bool
 	var readers sync.WaitGroup
 	for range 4 {
-		reader := newVisitor(t, f, ann, newKey())
+		reader := newClient(t, f, ann, newKey())
 		readers.Go(func() {
 			for count := 0; !over.Load(); count++ {
 				least := receipted.Load()
@@ -106,7 +106,7 @@ func TestNoLookIsBehindAReceipt(t *testing.T) {
 func TestAForgeryInABatchOfDepositsGetsNoReceiptAndCostsNoOtherItsOwn(t *testing.T) {
 	f, ann := StartFleet(t, ""), Found(t)
 	Check(ann.AttachFleet(Context(t), f.Pass))
-	v := newVisitor(t, f, ann, newKey())
+	v := newClient(t, f, ann, newKey())
 	channel := v.secret.Channel()
 	v.deposit(0, wire.NewSolo(channel, v.key, wire.Nonce{1}, nil, []byte("the first"))) // from now on the channel's deposits are prechecked
 	waiting := 0
@@ -116,7 +116,7 @@ func TestAForgeryInABatchOfDepositsGetsNoReceiptAndCostsNoOtherItsOwn(t *testing
 		if forged {
 			b.Raw[len(b.Raw)-len(wire.Signature{})]++
 		}
-		call := visit.DepositCall(secret, wire.KeyOf(v.key), v.keepers[0], b, func(_ fleet.View, had bool, refusal fleet.Refusal) {
+		call := rpc.DepositCall(secret, wire.KeyOf(v.key), v.keepers[0], b, func(_ fleet.View, had bool, refusal fleet.Refusal) {
 			if waiting--; had == (forged || stranger) || stranger != (refusal == fleet.Barred) {
 				t.Errorf("deposit %d, forged %v and unproved %v, got the receipt %v and the refusal %d", i, forged, stranger, had, refusal)
 			}
@@ -135,7 +135,7 @@ func TestABanHoldsInASessionThatStandsAndInOneThatIsResumed(t *testing.T) {
 	member := Join(t, mod.Invite())
 	Eventually(t, "the fleet's list", func() bool { return member.Status().Fleet.List > 0 })
 	Check(member.WaitKept(ctx, member.Say("hello")))
-	banned, stranger := newVisitor(t, f, mod, Must(folder.PeekKey(disk.Peek(member.Dir)))), newVisitor(t, f, mod, newKey())
+	banned, stranger := newClient(t, f, mod, Must(folder.PeekKey(disk.Peek(member.Dir)))), newClient(t, f, mod, newKey())
 	member.Stop()
 	for i, k := range f.Keepers {
 		Eventually(t, "the board to serve the member", func() bool {

@@ -10,7 +10,7 @@ import (
 // A phone that is told to ask again does so within 50 ms, and each such round costs a keeper a quarter of what storing the message would.
 // Past its capacity it would spend most of its time on refusals. So it holds a deposit's refusal back until the ranks have changed.
 
-// depositRest is for how long. It is the period of visit.Rank.
+// depositRest is for how long. It is the period of rpc.Rank.
 const depositRest = time.Second
 
 // postponed holds the deposits that are to be told to ask again, oldest first.

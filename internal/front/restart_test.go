@@ -12,7 +12,7 @@ import (
 	"kestrel.example/skein/internal/net/dialin"
 	"kestrel.example/skein/internal/net/udp"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // startUnlimitedFleet is StartFleet with a pass for any number of channels.
@@ -37,18 +37,18 @@ func startUnlimitedFleet(t *testing.T) (f Fleet) {
 	return f
 }
 
-// attachMany returns a visitor for each of so many new channels. They share one session with each keeper.
-func attachMany(t *testing.T, f Fleet, count int) (visitors []*visitor) {
+// attachMany returns a client for each of so many new channels. They share one session with each keeper.
+func attachMany(t *testing.T, f Fleet, count int) (phones []*phone) {
 	t.Helper()
 	key, pass := newKey(), Must(fleet.ParsePass(f.Pass))
 	client, list, token := Must(dialin.Open(key)), pass.List, pass.Token
 	t.Cleanup(func() { Check(client.Close()) })
-	attachers := map[*visit.Errand]bool{}
+	attachers := map[*rpc.QuorumCall]bool{}
 	for range count {
 		secret := invite.New("").Secret.Link()
-		config := visit.Config{Secret: secret, Self: wire.KeyOf(key), Sessions: client.Endpoint, Touch: func() {}}
-		attachers[visit.Attach(client.Now(), config, list, fleet.Ticket{Secret: secret, Token: token}, nil)] = true
-		visitors = append(visitors, &visitor{client, Context(t), key, secret, list.Keepers})
+		config := rpc.Config{Secret: secret, Self: wire.KeyOf(key), Sessions: client.Endpoint, Touch: func() {}}
+		attachers[rpc.Attach(client.Now(), config, list, fleet.Ticket{Secret: secret, Token: token}, nil)] = true
+		phones = append(phones, &phone{client, Context(t), key, secret, list.Keepers})
 	}
 	Check(client.Await(Context(t), func() bool {
 		for a := range attachers {
@@ -58,14 +58,14 @@ func attachMany(t *testing.T, f Fleet, count int) (visitors []*visitor) {
 		}
 		return len(attachers) == 0
 	}))
-	return visitors
+	return phones
 }
 
 func TestAKeeperWithManyChannelsServesAndStoresWhileItOpensThem(t *testing.T) {
 	const channels, written = 256, 20
 	f := startUnlimitedFleet(t)
-	visitors, firsts := attachMany(t, f, channels), map[*visitor]wire.ID{}
-	for _, v := range visitors[:written] {
+	phones, firsts := attachMany(t, f, channels), map[*phone]wire.ID{}
+	for _, v := range phones[:written] {
 		b := wire.NewSolo(v.secret.Channel(), v.key, wire.Nonce{1}, nil, []byte("before"))
 		v.deposit(0, b)
 		firsts[v] = b.ID
@@ -80,8 +80,8 @@ func TestAKeeperWithManyChannelsServesAndStoresWhileItOpensThem(t *testing.T) {
 		k = Must(skein.OpenKeeper(f.Dirs[0], skein.Options{}, skein.KeeperOptions{}))
 	}
 	t.Cleanup(func() { Check(k.Close()) })
-	visitors[0].HangUp(visitors[0].Now())
-	for _, v := range visitors[:written] {
+	phones[0].HangUp(phones[0].Now())
+	for _, v := range phones[:written] {
 		v.deposit(0, wire.NewSolo(v.secret.Channel(), v.key, wire.Nonce{1}, []wire.ID{firsts[v]}, []byte("after")))
 		if top, refusal := v.look(0); top != firsts[v].Height+1 {
 			t.Errorf("a look shows the height %d, with the refusal %d", top, refusal)

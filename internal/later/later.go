@@ -11,8 +11,8 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/member/election"
+	"kestrel.example/skein/internal/proto/shared/pace"
 )
 
 // These lie far from what real versions will take next.
@@ -43,14 +43,14 @@ const (
 // Build is an engine.Addition for one node.
 type Build struct {
 	// Did is told of each deed, with the way to the other member.
-	Did     func(Deed, elect.Route)
+	Did     func(Deed, election.Route)
 	packets int
 }
 
 var printed = map[Deed]bool{}
 
 // Printing is the Build of a process with one node. It writes each kind of deed to standard error once.
-var Printing = &Build{Did: func(deed Deed, _ elect.Route) {
+var Printing = &Build{Did: func(deed Deed, _ election.Route) {
 	if !printed[deed] {
 		printed[deed] = true
 		fmt.Fprintln(os.Stderr, deed)
@@ -76,7 +76,7 @@ func NeedsEssential(payload []byte) bool { return len(payload) > 0 && payload[le
 
 // Packet implements engine.Addition. It answers one in eight with a frame of its own, which so goes ahead of the real answer.
 // Letters are fewer, so it answers half of those.
-func (b *Build) Packet(now mono.Time, from elect.Route, out pace.Sender) {
+func (b *Build) Packet(now mono.Time, from election.Route, out pace.Sender) {
 	if b.packets++; b.packets%8 != 0 && (from.Peer != nil || b.packets%2 != 0) {
 		return
 	}
@@ -94,7 +94,7 @@ func (b *Build) Packet(now mono.Time, from elect.Route, out pace.Sender) {
 }
 
 // Frame implements engine.Addition.
-func (b *Build) Frame(from elect.Route, kind frame.Kind, got []byte) {
+func (b *Build) Frame(from election.Route, kind frame.Kind, got []byte) {
 	switch {
 	case !bytes.Equal(got, body) || kind == kindAgreed && (from.Peer == nil || !from.Peer.Dialect().Has(Feature)):
 		b.Did(Misheard, from)

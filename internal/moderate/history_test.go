@@ -10,7 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/moderate"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 var (
@@ -203,7 +203,7 @@ func (h *history) setRole(c *caller) {
 }
 
 func (h *history) wasAppointed(key wire.Key) bool {
-	return slices.ContainsFunc(h.confirmed.Papers(key), func(r *record.Record) bool { return r.Subject == key && r.Role == record.Moderator })
+	return slices.ContainsFunc(h.confirmed.Credentials(key), func(r *record.Record) bool { return r.Subject == key && r.Role == record.Moderator })
 }
 
 func (h *history) revoke(c *caller) {

@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 var errUnseen = fmt.Errorf("%w: it has redacted the posts, but lacks one, which stays if another moderator wrote it", ErrPartial)

@@ -5,7 +5,7 @@ import (
 
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // Revocation is a call that closes an invite.

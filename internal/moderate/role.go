@@ -8,7 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 var (

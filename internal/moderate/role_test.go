@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/moderate"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // club returns a channel of a moderator and two writers, who are all up to date.

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/moderate"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 var owner, spare = wire.Key{1}, wire.Key{2}
@@ -143,7 +143,7 @@ func (w *world) pull(m *member, comes func() bool) {
 			continue
 		}
 		for !m.HasPass(h.Seat) {
-			for _, r := range w.confirmed.Papers(h.Author) {
+			for _, r := range w.confirmed.Credentials(h.Author) {
 				m.Add(r)
 			}
 		}

@@ -103,7 +103,7 @@ func TestAbridgedRecordWithALateMessageIsMended(t *testing.T) {
 	s, old, _, _, _ := repeated(t, d, 0)
 	late := wire.NewSolo(testChannel, testKey, wire.Nonce{3}, nil, []byte("<late text>"))
 	packed := pack(s.Heads(), old, late)
-	must(t, errors.Join(waive(s, Waiver{Gaps: []wire.ID{late.ID}}), s.Append(packed), s.Flush()))
+	must(t, errors.Join(skip(s, SkipMarker{Gaps: []wire.ID{late.ID}}), s.Append(packed), s.Flush()))
 	want, name := readAll(t, s), filesWith(t, d, late)[0]
 	must(t, d.Corrupt(name, int64(bytes.Index(contentOf(t, d, name), late.Messages[0].Payload))))
 	s = open(t, d, 2)

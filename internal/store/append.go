@@ -70,14 +70,14 @@ func (s *Store) AppendAncestor(b *wire.Bundle) error {
 	err := s.Append(b)
 	if err == nil {
 		s.heads = without(s.heads, []wire.ID{b.ID})
-		s.waivers.Fill(b)
+		s.skipMarkers.Fill(b)
 	}
 	return err
 }
 
 // lateApart returns the late messages of b, if they must and can go first.
 func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
-	v := &s.waivers
+	v := &s.skipMarkers
 	if b.Solo() || b.Contents.Low >= v.Above {
 		return nil, nil
 	}
@@ -111,7 +111,7 @@ func (s *Store) writeRecord(h *logfile.RecordHead, b *wire.Bundle) error {
 	if err != nil {
 		return err
 	}
-	h.Arrived, h.Previous = logfile.ArrivalOf(s.clock.NowMilli(), s.waivers.LateCount(b, h.Skips)), g.Arrived
+	h.Arrived, h.Previous = logfile.ArrivalOf(s.clock.NowMilli(), s.skipMarkers.LateCount(b, h.Skips)), g.Arrived
 	h.Before, h.Chain, h.Posts = g.End.Link(), s.nextChain(g.End.Chain, b.ID), logfile.HintsOf(b, h.Skips)
 	body, err := g.log.AppendFrame(h.Append(framed.Begin(g.log.Scratch)), b.Raw)
 	if err != nil {

@@ -109,11 +109,11 @@ func (s *Store) FinishCutBack(c *CutBack, err error) {
 		s.options.Shortened = Shortened // the next Open may find the files repaired
 		return
 	}
-	queued, redaction := s.waivers.Queued, s.redaction.again()
+	queued, redaction := s.skipMarkers.Queued, s.redaction.again()
 	c.opened.voidTries = s.voidTries
 	*s = *c.opened
 	s.redaction, s.maintenanceDue = redaction, s.maintenanceDue || redaction.unsure
 	for _, w := range queued {
-		s.Waive(w)
+		s.AddSkipMarker(w)
 	}
 }

@@ -34,7 +34,7 @@ func newFolder(t testing.TB) *folder {
 	var elsewhere cut.Cut
 	elsewhere.Add(wire.Chain{1}, 1)
 	must(t, s.past.Write(s.files(), elsewhere, logfile.Origin{Number: 1}))
-	must(t, waive(s, Waiver{Cut: elsewhere, Before: []wire.ID{{Height: 1}}, Floor: 2}))
+	must(t, skip(s, SkipMarker{Cut: elsewhere, Before: []wire.ID{{Height: 1}}, Floor: 2}))
 	s.segmentBytes = 1400
 	f.bundles = f.author.chain(t, s, 12)
 	for i := range 3 {

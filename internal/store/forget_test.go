@@ -51,12 +51,12 @@ func TestForgettingIsExactOnBothSides(t *testing.T) {
 	all := appendPacked(t, s, 300, authors, 1, trimTo(t, s, 50_000))
 	d.PowerLoss(nil)
 	s = open(t, d, 2)
-	if s.Horizon() < 1000 || s.Floor()-s.Horizon() < 7000 || s.past.LedgerBytes() > past.MinLedgerBytes || s.WholeFrom() != 0 {
-		t.Fatalf("horizon %d, floor %d, %d bytes of IDs", s.Horizon(), s.Floor(), s.past.LedgerBytes())
+	if s.Watermark() < 1000 || s.Floor()-s.Watermark() < 7000 || s.past.LedgerBytes() > past.MinLedgerBytes || s.WholeFrom() != 0 {
+		t.Fatalf("horizon %d, floor %d, %d bytes of IDs", s.Watermark(), s.Floor(), s.past.LedgerBytes())
 	}
 	for _, b := range all {
 		for _, again := range []*wire.Bundle{b, b.Messages[7].Alone()} {
-			if known := again.ID.Height >= s.Horizon(); s.Had(again.ID) != known || s.Old(again) == known {
+			if known := again.ID.Height >= s.Watermark(); s.Had(again.ID) != known || s.Old(again) == known {
 				t.Fatalf("%v is %v", again.ID, s.Lookup(again.ID))
 			}
 			if err := s.Append(again); !errors.Is(err, ErrDelivered) {
@@ -64,16 +64,16 @@ func TestForgettingIsExactOnBothSides(t *testing.T) {
 			}
 		}
 	}
-	// An author who was away is new at any height, and so is a restored one above the horizon.
+	// An author who was away is new at any height, and so is a restored one above the watermark.
 	recent, ancient := all[len(all)-100].ID, all[0].ID
 	away, restored := written(authors+1, 0, 1), written(1, 0, 2, recent)
 	if s.Lookup(away.ID) != Unsure || s.Lookup(restored.ID) != Absent {
 		t.Fatal(s.Lookup(away.ID), s.Lookup(restored.ID))
 	}
-	// Under the horizon, a restored one is new by its date.
+	// Under the watermark, a restored one is new by its date.
 	dated := wire.NewDated(testChannel, testKey, restored.Messages[0].Nonce, 1, []wire.ID{ancient}, nil)
 	mixed, end := pack(s.Heads(), away, restored, dated, all[0].Messages[7].Alone()), s.End()
-	same(t, "reported", s.WaiverFor(mixed).Gaps, nil)
+	same(t, "reported", s.SkipMarkerFor(mixed).Gaps, nil)
 	must(t, errors.Join(s.Append(mixed), s.Flush()))
 	added, err := readFrom(s, end)
 	if must(t, err); len(added) != 3 || added[0].id != away.ID || added[1].id != restored.ID || added[2].id != dated.ID {
@@ -112,7 +112,7 @@ func TestEitherCopyOfThePastIsEnough(t *testing.T) {
 			for _, lost := range []string{name, name + smallfile.TwinSuffix} {
 				put(t, d, lost, content)
 				got := open(t, d, 2)
-				if !bytes.Equal(got.Forgotten().Append(nil), s.Forgotten().Append(nil)) || got.Horizon() != s.Horizon() || !got.Had(all[0].ID) {
+				if !bytes.Equal(got.Forgotten().Append(nil), s.Forgotten().Append(nil)) || got.Watermark() != s.Watermark() || !got.Had(all[0].ID) {
 					t.Fatalf("%s was %s, and the past has changed", lost, harm)
 				}
 			}
@@ -125,7 +125,7 @@ func TestMessageThatOnlyABlindHeightKeepsOutIsReported(t *testing.T) {
 	s.past.Lose(10)
 	low := written(1, 0, 1)
 	for _, b := range []*wire.Bundle{low, pack(nil, low), pack([]wire.ID{{Height: 20}}, low)} {
-		same(t, "reported", s.WaiverFor(b).Gaps, []wire.ID{low.ID})
+		same(t, "reported", s.SkipMarkerFor(b).Gaps, []wire.ID{low.ID})
 	}
 }
 
@@ -152,7 +152,7 @@ func TestCoveredMessageIsReportedOnlyIfItsChainMayRepeatHeightsUnseen(t *testing
 		"said to repeat but new": {packed(wire.Repeating, message(6, false)), 0},
 		"of format 1":            {message(0, true).Alone(), 1},
 	} {
-		if got := s.WaiverFor(c.b).Gaps; len(got) != c.reports {
+		if got := s.SkipMarkerFor(c.b).Gaps; len(got) != c.reports {
 			t.Errorf("%s, it gives the reports %v", name, got)
 		}
 	}
@@ -163,7 +163,7 @@ func TestCutVouchesOnlyForWhatTheMemberCannotHaveSkipped(t *testing.T) {
 		return (&wire.Message{ID: wire.ID{Height: height}, Date: date}).Alone()
 	}
 	s := open(t, memdisk.New(), 1)
-	s.past.Floor, s.past.Horizon, s.waivers.Above = 10, 10, 5
+	s.past.Floor, s.past.Watermark, s.skipMarkers.Above = 10, 10, 5
 	s.past.Forgotten.AddBundle(message(2, 100))
 	s.past.Forgotten.AddBundle(message(8, 0))
 	for b, want := range map[*wire.Bundle]bool{message(2, 100): true, message(4, 0): false, message(5, 0): true} {
@@ -215,7 +215,7 @@ func TestTrimWaitsForAMendButNotForEver(t *testing.T) {
 		}
 		trimTo(t, s, limit)()
 		if s.First() == (Position{}) || s.Old(written(99, 0, 1)) || !errors.Is(s.Append(all[0].Messages[3].Alone()), ErrDelivered) {
-			t.Fatalf("mended is %v: the log starts after %v, with the horizon at %d", mended, s.First(), s.Horizon())
+			t.Fatalf("mended is %v: the log starts after %v, with the horizon at %d", mended, s.First(), s.Watermark())
 		}
 	}
 }
@@ -235,7 +235,7 @@ func TestNewcomerSkipsExactlyAPrefix(t *testing.T) {
 			c, ids, err := s.Present(log[50*first+10].position, 120)
 			must(t, err)
 			newcomer := memdisk.New()
-			must(t, waive(open(t, newcomer, 1), Waiver{Cut: c, Before: ids, Floor: c.Top() + 1, SkipUnder: c.Top() + 1}))
+			must(t, skip(open(t, newcomer, 1), SkipMarker{Cut: c, Before: ids, Floor: c.Top() + 1, SkipUnder: c.Top() + 1}))
 			newcomer.PowerLoss(nil)
 			n := open(t, newcomer, 2)
 			for i, b := range all {
@@ -301,7 +301,7 @@ func TestTrimmingDamageHidesNoNewMessageAndRepeatsNoOld(t *testing.T) {
 		if harm == "the log and its index" {
 			put(t, d, s.name(1, logfile.IndexSuffix), nil)
 		}
-		for trimTo(t, s, 10_000)(); s.Horizon() < 100; {
+		for trimTo(t, s, 10_000)(); s.Watermark() < 100; {
 			appendPacked(t, s, 50, 3, 1, trimTo(t, s, 10_000))
 		}
 		d.PowerLoss(nil)

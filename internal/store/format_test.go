@@ -108,7 +108,7 @@ func writeGolden(t *testing.T, golden string) {
 	post(2)
 	must(t, errors.Join(s.rotate(), s.Flush()))
 	post(3, 1, 2, 3)
-	must(t, errors.Join(s.Save(b, "0"), waive(s, Waiver{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 12_000, UpTo: s.End().Index}), s.Flush()))
+	must(t, errors.Join(s.Save(b, "0"), skip(s, SkipMarker{Gaps: []wire.ID{{Height: 3}}}), s.Retain(Limits{Bytes: 12_000, UpTo: s.End().Index}), s.Flush()))
 	s.Confirm(b.ID)
 	job := &keyring.Job{Table: keyring.Table{Number: 1, First: 1, Segment: 3}, Fresh: s.outbox.Uses[keyring.HashKey("0")].AppendRow(nil, keyring.HashKey("0"))}
 	job.Run(s.files())
@@ -179,7 +179,7 @@ func FuzzParsers(f *testing.F) {
 	f.Add(manifest)
 	f.Add((&logfile.RecordHead{ID: folder.retired, Entries: 1, Skips: (*logfile.Skips)(nil).With(9)}).Append(nil))
 	f.Add(outfile.EntryHead{Kind: outfile.KindFollows, Serial: 1, Key: keyring.HashKey("key"), Follows: Position{Index: 1, Hash: 2}}.Append(nil))
-	for _, name := range []string{past.FloorName, past.WaivedName} {
+	for _, name := range []string{past.FloorName, past.SkipStateName} {
 		data, err := smallfile.Read(folder.disk, path.Join(testDir, name))
 		must(f, err)
 		f.Add(data)
@@ -205,7 +205,7 @@ func FuzzParsers(f *testing.F) {
 			again, _, _ := past.Parse(p.Append(nil, first))
 			same(t, "past", again.Append(nil, first), p.Append(nil, first))
 		}
-		if p, _ := past.ParseWaived(data, false); len(p.IDs) > len(data)/wire.HashSize+1 || len(p.Gaps) > past.MaxGaps {
+		if p, _ := past.ParseSkipState(data, false); len(p.IDs) > len(data)/wire.HashSize+1 || len(p.Gaps) > past.MaxGaps {
 			t.Fatalf("%d passed IDs in %d bytes", len(p.IDs), len(data))
 		}
 		var o outfile.Outbox

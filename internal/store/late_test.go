@@ -62,10 +62,10 @@ func TestGapOfFormat1MarksOnlyMessagesOfThatFormat(t *testing.T) {
 	s.past.Skip(10)
 	s.past.Forgotten.BlindFormat1(10)
 	old := (&wire.Message{ID: wire.ID{Height: 8}, Deps: []wire.ID{{Height: 7}}, Format1: true}).Alone()
-	w := s.WaiverFor(old)
+	w := s.SkipMarkerFor(old)
 	same(t, "reported", w.Gaps, []wire.ID{old.ID})
-	must(t, waive(s, w))
-	if s.WaiverFor(old).Marks() {
+	must(t, skip(s, w))
+	if s.SkipMarkerFor(old).Marks() {
 		t.Error("it is waived again")
 	}
 	d.PowerLoss(nil)
@@ -73,7 +73,7 @@ func TestGapOfFormat1MarksOnlyMessagesOfThatFormat(t *testing.T) {
 	must(t, errors.Join(s.Append(written(2, 0, 1)), s.Flush()))
 	same(t, "marks", marks(t, s), []bool{false})
 	ancestor := (&wire.Message{ID: wire.ID{Height: 6}, Format1: true}).Alone()
-	if !s.waivers.Late(ancestor, &ancestor.Messages[0]) {
+	if !s.skipMarkers.Late(ancestor, &ancestor.Messages[0]) {
 		t.Error("what may be its ancestor is not late")
 	}
 }
@@ -84,11 +84,11 @@ func TestNewMessageInABundleWithLateOnesIsNotMarked(t *testing.T) {
 	first := (&author{}).solo(10)
 	old := (&author{}).solo(11, first.ID)
 	news := wire.NewSolo(testChannel, ed25519.NewKeyFromSeed(slices.Repeat([]byte{2}, ed25519.SeedSize)), wire.Nonce{9}, nil, []byte("news"))
-	w := Waiver{Floor: 3, Before: []wire.ID{first.ID}}
+	w := SkipMarker{Floor: 3, Before: []wire.ID{first.ID}}
 	w.Cut.AddBundle(old)
-	s.Waive(w)
+	s.AddSkipMarker(w)
 	must(t, s.Flush())
-	s.ApplyWaiver()
+	s.ApplySkipMarker()
 
 	must(t, s.AppendExactly(pack(nil, news, old)))
 	must(t, s.Flush())

@@ -312,7 +312,7 @@ func (m *model) forgetUnaccepted() {
 func (m *model) trim() {
 	if m.rng.IntN(10) == 0 {
 		b := m.author.solo(1, m.deps()...)
-		if m.waive(b.ID) {
+		if m.skip(b.ID) {
 			m.messages, m.twin.passed = append(m.messages, b), append(m.twin.passed, b.ID)
 		}
 	} else {
@@ -338,18 +338,18 @@ func (m *model) cramp() {
 	*m.cramped = false
 }
 
-// waive gives an ID up in a commit of its own, and reports whether that has worked.
-func (m *model) waive(id wire.ID) bool {
+// skip gives an ID up in a commit of its own, and reports whether that has worked.
+func (m *model) skip(id wire.ID) bool {
 	if m.commit != nil {
 		return false
 	}
-	m.store.Waive(Waiver{Gaps: []wire.ID{id}})
+	m.store.AddSkipMarker(SkipMarker{Gaps: []wire.ID{id}})
 	for m.stepCommit(); m.commit != nil && m.wreck == nil; {
 		m.stepCommit()
 	}
-	_, durable := m.store.NextWaiver()
+	_, durable := m.store.NextSkipMarker()
 	if durable {
-		m.store.ApplyWaiver()
+		m.store.ApplySkipMarker()
 	}
 	return durable
 }

@@ -25,7 +25,7 @@ func (l *Limits) ledgerRoom() past.LedgerRoom {
 	return r
 }
 
-// ledgersHold reports whether a ledger lists id. One that is damaged leaves the horizon above it.
+// ledgersHold reports whether a ledger lists id. One that is damaged leaves the watermark above it.
 func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 	for _, l := range slices.Backward(s.past.Ledgers) {
 		if id.Height < l.Low || id.Height > l.High {
@@ -36,7 +36,7 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 		case pages.Search(l.Array(), id) != nil:
 			return true, nil
 		case framed.Permanent(pages.Err):
-			s.past.Horizon = max(s.past.Horizon, l.High+1)
+			s.past.Watermark = max(s.past.Watermark, l.High+1)
 		case pages.Err != nil:
 			failure = s.noteRead(l.Whole(), pages.Err)
 		}
@@ -46,7 +46,7 @@ func (s *Store) ledgersHold(id *wire.ID) (held bool, failure error) {
 
 // MayHaveTrimmed reports whether id lies in trimmed history that the ledgers no longer list, and is no reported gap.
 func (s *Store) MayHaveTrimmed(id wire.ID) bool {
-	return s.First().Index > 0 && id.Height > 0 && id.Height < s.past.Horizon && s.Lookup(id) != Held && !slices.Contains(s.Gaps(), id)
+	return s.First().Index > 0 && id.Height > 0 && id.Height < s.past.Watermark && s.Lookup(id) != Held && !slices.Contains(s.Gaps(), id)
 }
 
 // lastTrimmed returns up to count of the highest IDs in the latest ledgers, as far as those are whole.
@@ -67,10 +67,10 @@ func (s *Store) lastTrimmed(count int) (ids []wire.ID, err error) {
 }
 
 // Floor returns the height under which the log is not whole.
-func (s *Store) Floor() uint64 { return max(s.past.Floor, s.waivers.Floor, s.waivers.Start) }
+func (s *Store) Floor() uint64 { return max(s.past.Floor, s.skipMarkers.Floor, s.skipMarkers.Start) }
 
-// Horizon returns the height under which an unknown ID may have been had.
-func (s *Store) Horizon() uint64 { return s.past.Horizon }
+// Watermark returns the height under which an unknown ID may have been had.
+func (s *Store) Watermark() uint64 { return s.past.Watermark }
 
 // Forgotten returns a new cut of all that was trimmed.
 func (s *Store) Forgotten() cut.Cut { return s.past.Forgotten.Clone() }

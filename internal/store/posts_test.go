@@ -155,13 +155,13 @@ func TestPostsKeepTheRecordOfTrimmedIDsWithinItsBoundAndItsReach(t *testing.T) {
 	for _, limit := range []int64{50_000, 2_400_000} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			p := newPoster(t)
-			for p.Horizon() < 2000 {
+			for p.Watermark() < 2000 {
 				p.fill(1)
 				if trimTo(t, p.Store, limit)(); p.past.LedgerBytes() > max(480<<10, limit/past.LedgerShare) {
 					t.Fatalf("it takes %d bytes", p.past.LedgerBytes())
 				}
 			}
-			if reach := p.Floor() - p.Horizon(); reach < 7000 {
+			if reach := p.Floor() - p.Watermark(); reach < 7000 {
 				t.Fatalf("it reaches %d heights", reach)
 			}
 		})
@@ -170,14 +170,14 @@ func TestPostsKeepTheRecordOfTrimmedIDsWithinItsBoundAndItsReach(t *testing.T) {
 
 func TestPostsDoNotTakeTheRecordOverASmallBudget(t *testing.T) {
 	p := newPoster(t)
-	for p.Horizon() < 6000 {
+	for p.Watermark() < 6000 {
 		p.fill(1)
 		must(t, errors.Join(p.Retain(Limits{Bytes: 50_000, Beside: 100_000, UpTo: p.End().Index}), p.Flush()))
 		if p.past.LedgerBytes() > past.MinLedgerBytes {
 			t.Fatalf("it takes %d bytes", p.past.LedgerBytes())
 		}
 	}
-	if reach := p.Floor() - p.Horizon(); reach < 3500 {
+	if reach := p.Floor() - p.Watermark(); reach < 3500 {
 		t.Fatalf("it reaches %d heights", reach)
 	}
 }

@@ -71,13 +71,13 @@ func TestCutBorrowedUnderAStartIsSkippedOnlyAfterTheCatchUp(t *testing.T) {
 			t.Errorf("%s, it skips the history before its start: %v, and the answer: %v", when, s.InSkipped(old), s.InSkipped(answer))
 		}
 	}
-	must(t, waive(s, Waiver{Cut: start, Floor: 100, SkipUnder: 100, Start: 100}))
-	must(t, waive(s, Waiver{Gaps: []wire.ID{gap.ID}, Cut: trimmed, Floor: 2}))
+	must(t, skip(s, SkipMarker{Cut: start, Floor: 100, SkipUnder: 100, Start: 100}))
+	must(t, skip(s, SkipMarker{Gaps: []wire.ID{gap.ID}, Cut: trimmed, Floor: 2}))
 	expect("after the give-up", false)
 	d.PowerLoss(nil)
 	s = open(t, d, 2)
 	expect("after a power loss", false)
-	must(t, waive(s, Waiver{SkipUnder: 100}))
+	must(t, skip(s, SkipMarker{SkipUnder: 100}))
 	expect("once it has caught up", true)
 	d.PowerLoss(nil)
 	s = open(t, d, 3)

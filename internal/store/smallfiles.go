@@ -22,12 +22,12 @@ var smallFiles = map[string]func(*Store) []byte{
 	past.ForgottenName:                        (*Store).forgottenData,
 	past.ForgottenName + smallfile.TwinSuffix: (*Store).forgottenData,
 	past.RunsName:                             func(s *Store) []byte { return past.AppendRunsFile(nil, s.past.Runs) },
-	past.WaivedName:                           (*Store).waivedData,
-	past.WaivedName + smallfile.TwinSuffix:    (*Store).waivedData,
-	past.PassedName:                           func(s *Store) []byte { v := s.waivers.Stored(); return v.AppendFormat2(nil) },
-	past.BorrowedName:                         func(s *Store) []byte { v := s.waivers.Stored(); return v.Borrowed.Append(nil) },
-	past.SkippedName:                          func(s *Store) []byte { return past.CutData(s.waivers.Stored().SkippedCut) },
-	past.StartName:                            func(s *Store) []byte { return past.CutData(s.waivers.Stored().StartCut) },
+	past.SkipStateName:                        (*Store).skipStateData,
+	past.SkipStateName + smallfile.TwinSuffix: (*Store).skipStateData,
+	past.PassedName:                           func(s *Store) []byte { v := s.skipMarkers.Stored(); return v.AppendFormat2(nil) },
+	past.BorrowedName:                         func(s *Store) []byte { v := s.skipMarkers.Stored(); return v.Borrowed.Append(nil) },
+	past.SkippedName:                          func(s *Store) []byte { return past.CutData(s.skipMarkers.Stored().SkippedCut) },
+	past.StartName:                            func(s *Store) []byte { return past.CutData(s.skipMarkers.Stored().StartCut) },
 	age.FileName:                              func(s *Store) []byte { return s.clock.Append(nil) },
 }
 
@@ -36,8 +36,8 @@ func isSmallFile(name string) bool { return smallFiles[name] != nil }
 func (s *Store) floorData() []byte     { return s.past.Append(nil, s.past.First) }
 func (s *Store) forgottenData() []byte { return s.past.Forgotten.Append(nil) }
 
-func (s *Store) waivedData() []byte {
-	v := s.waivers.Stored()
+func (s *Store) skipStateData() []byte {
+	v := s.skipMarkers.Stored()
 	return v.Append(nil)
 }
 

@@ -25,7 +25,7 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 	var near, far cut.Cut
 	near.Add(wire.Chain{1}, 5)
 	far.Add(wire.Chain{2}, 9)
-	must(t, errors.Join(waive(s, Waiver{Cut: near, Floor: 6, SkipUnder: 6, Start: 6}), waive(s, Waiver{Cut: far, Floor: 10, Gaps: []wire.ID{{Height: 9}}})))
+	must(t, errors.Join(skip(s, SkipMarker{Cut: near, Floor: 6, SkipUnder: 6, Start: 6}), skip(s, SkipMarker{Cut: far, Floor: 10, Gaps: []wire.ID{{Height: 9}}})))
 	s.clock.Parse(binary.AppendVarint(nil, 7)) // it was set back by as many seconds
 	s.clock.Due, s.maintenanceDue = true, true
 	if must(t, s.Flush()); bare {
@@ -43,8 +43,8 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 // knowledge describes all that a store has from its small files.
 func knowledge(t *testing.T, s *Store) string {
 	forgotten := s.Forgotten()
-	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Horizon(), forgotten.Append(nil), s.past.Runs, s.past.Ledgers,
-		s.waivedData(), s.waivers.Borrowed.Append(nil), past.CutData(s.waivers.SkippedCut), past.CutData(s.waivers.StartCut), s.clock.Append(nil)})
+	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Watermark(), forgotten.Append(nil), s.past.Runs, s.past.Ledgers,
+		s.skipStateData(), s.skipMarkers.Borrowed.Append(nil), past.CutData(s.skipMarkers.SkippedCut), past.CutData(s.skipMarkers.StartCut), s.clock.Append(nil)})
 }
 
 // badSectors fails the reads of each of those files until it is replaced.
@@ -119,7 +119,7 @@ func TestTwinStandsInForOneThatAStartCannotRead(t *testing.T) {
 	d := memdisk.New()
 	withSmallFiles(t, d, false)
 	want := []string{knowledge(t, open(t, d, 2))}
-	for _, name := range []string{past.FloorName, past.ForgottenName, past.WaivedName} {
+	for _, name := range []string{past.FloorName, past.ForgottenName, past.SkipStateName} {
 		for _, bad := range []string{name, name + smallfile.TwinSuffix} {
 			badSectors(d, bad)
 			same(t, "without "+bad, []string{knowledge(t, open(t, d, 2))}, want)

@@ -19,7 +19,7 @@ import (
 func (job *trimJob) addStub(s *Store, v *trimTarget, found *scanResult, chains cut.Cut, grants past.Grants) error {
 	g := &v.summary
 	t := past.Stub{Number: g.Number, Under: g.Start.Top + 1, End: g.End, Heads: v.heads, Runs: appendRuns(nil, g, found, g.Records), Chains: chains}
-	t.IDs, t.Horizon = past.Highest(grants.List(found.table), past.MaxLoose)
+	t.IDs, t.Watermark = past.Highest(grants.List(found.table), past.MaxLoose)
 	f := t.File()
 	if err := tryOverwrite(s.fs, s.name(g.Number, logfile.LogSuffix), int64(len(f.Content))); err != nil {
 		return err

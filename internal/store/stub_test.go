@@ -96,8 +96,8 @@ func (c *cramped) check(heads []wire.ID, positions []line) {
 			c.Fatalf("key %d gives %v: %v; the outbox has %v, and has lost %d", post, id, err, idsOf(c.Outbox()), c.Losses().Messages)
 		}
 	}
-	if forgotten := c.Forgotten(); c.Horizon() > 0 || c.WholeFrom() > 0 || gone > 0 && !forgotten.Reached(&c.bundles[gone-1].Messages[0]) {
-		c.Fatalf("its horizon is %d, and it is whole from %d", c.Horizon(), c.WholeFrom())
+	if forgotten := c.Forgotten(); c.Watermark() > 0 || c.WholeFrom() > 0 || gone > 0 && !forgotten.Reached(&c.bundles[gone-1].Messages[0]) {
+		c.Fatalf("its horizon is %d, and it is whole from %d", c.Watermark(), c.WholeFrom())
 	}
 }
 
@@ -133,7 +133,7 @@ func TestHistoryExpiresOnADiskThatGivesNoRoom(t *testing.T) {
 	c.restart()
 	same(t, "stubs", c.stubFiles(), nil)
 	c.expect(c.post(60), true)
-	if !c.Had(c.bundles[0].ID) || c.Horizon() > 0 {
+	if !c.Had(c.bundles[0].ID) || c.Watermark() > 0 {
 		t.Fatalf("the first message is %v", c.Lookup(c.bundles[0].ID))
 	}
 }
@@ -267,8 +267,8 @@ func TestTornStubIsDamage(t *testing.T) {
 		}
 		c.pass(3 * time.Hour)
 		c.pass(0)
-		if i < sealed && (!c.Had(c.bundles[0].ID) || c.Horizon() > 0 || len(c.filesWithText()) > 0) {
-			t.Fatalf("with stub %d torn the horizon is %d, and text is left in %v", i, c.Horizon(), c.filesWithText())
+		if i < sealed && (!c.Had(c.bundles[0].ID) || c.Watermark() > 0 || len(c.filesWithText()) > 0) {
+			t.Fatalf("with stub %d torn the horizon is %d, and text is left in %v", i, c.Watermark(), c.filesWithText())
 		}
 	}
 }

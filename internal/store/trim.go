@@ -111,7 +111,7 @@ func (job *trimJob) write(s *Store) error {
 			unread, err := s.unreadIDs(&v.summary, &found)
 			if framed.Permanent(err) {
 				job.past.Blind(found.blind)
-				job.past.Horizon = max(job.past.Horizon, found.blind)
+				job.past.Watermark = max(job.past.Watermark, found.blind)
 			} else if err != nil {
 				return err
 			}
@@ -223,8 +223,8 @@ func (s *Store) drop(job *trimJob) error {
 	for _, f := range job.sideFiles {
 		s.retention.sideHeights[f.name] = f.heights
 	}
-	// A lookup that met a bad ledger during the commit has raised the horizon.
-	job.past.Horizon = max(job.past.Horizon, s.past.Horizon)
+	// A lookup that met a bad ledger during the commit has raised the watermark.
+	job.past.Watermark = max(job.past.Watermark, s.past.Watermark)
 	s.past, s.reading, s.retention.lastLedger = job.past, recordRef{}, job.ledger
 	if job.rest != nil {
 		err := s.renameRest(job.rest.Number)

@@ -12,8 +12,8 @@ import (
 type (
 	// Position names an entry of the log.
 	Position = logfile.Position
-	// Waiver is one step by which a member stops waiting for history.
-	Waiver = past.Waiver
+	// SkipMarker is one step by which a member stops waiting for history.
+	SkipMarker = past.SkipMarker
 	// KeyForms is all that one idempotency key may be filed under.
 	KeyForms = keyring.KeyForms
 	// Keyed is the message that was sent under a key.

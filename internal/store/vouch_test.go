@@ -14,7 +14,7 @@ func TestOnlyAMessageThatCameAfterAllTheHeadsIsVouchedFor(t *testing.T) {
 	before := a.solo(1)
 	head, after, late, absent := a.solo(1, before.ID), a.solo(2, before.ID), a.solo(3), a.solo(4)
 	must(t, errors.Join(s.Append(before), s.Append(head), s.Append(after)))
-	s.waivers.Add(Waiver{Gaps: []wire.ID{late.ID}})
+	s.skipMarkers.Add(SkipMarker{Gaps: []wire.ID{late.ID}})
 	must(t, errors.Join(s.Append(late), s.Flush()))
 	for name, c := range map[string]struct {
 		b, head      *wire.Bundle
@@ -38,8 +38,8 @@ func TestSavedMessageThatFormat1TrimmedIsNoGap(t *testing.T) {
 	}
 	saved, otherDevices := message(1), message(2)
 	must(t, s.Save(saved, ""))
-	same(t, "gaps for the saved message", s.WaiverFor(saved).Gaps, nil)
-	same(t, "gaps for another with the same key", s.WaiverFor(otherDevices).Gaps, []wire.ID{otherDevices.ID})
+	same(t, "gaps for the saved message", s.SkipMarkerFor(saved).Gaps, nil)
+	same(t, "gaps for another with the same key", s.SkipMarkerFor(otherDevices).Gaps, []wire.ID{otherDevices.ID})
 	s.Recognise(saved)
 	same(t, "unverified", s.Unverified(), []wire.ID{saved.ID})
 }
@@ -55,5 +55,5 @@ func TestWhatASavedMessageOfFormat1CitesIsNoGap(t *testing.T) {
 	saved := message(2, confirmed.ID)
 	must(t, s.Save(saved, ""))
 	s.Recognise(saved)
-	same(t, "gaps", s.WaiverFor(confirmed).Gaps, nil)
+	same(t, "gaps", s.SkipMarkerFor(confirmed).Gaps, nil)
 }

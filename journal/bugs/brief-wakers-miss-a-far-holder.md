@@ -1,6 +1,6 @@
 # Members that woke briefly together gave up a message that one of them held
 
-- **Found by** a model that [read the changes to the search](../check-of-late-changes-to-the-feed.md). The figures are from scripted members of `internal/proto/history`, unless they name a seed. None is from real nodes.
+- **Found by** a model that [read the changes to the search](../check-of-late-changes-to-the-feed.md). The figures are from scripted members of `internal/proto/member/history`, unless they name a seed. None is from real nodes.
 - **How it showed.** Eight members form a chain at 20% loss, with no keeper. All are linked for a moment every 20 s. The first searches for a message that the last holds, and gives it up.
 
 | Runs of 100 that gave the ID up, or reported it with no word of its holder | Stays of 0.9 s | 1.4 s | 2 s | 3.5 s |

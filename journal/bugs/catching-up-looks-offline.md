@@ -6,4 +6,4 @@
 - **Fix.** The visitor notes which keepers answer and which heads they have named, whatever then fetches the messages. `CatchingUp` and `Behind` use those heads, and the new `Online` says whether anybody answers.
 - **A choice.** `Online` alone would have left wrong every app that follows the old manual, whose test is "no neighbours and not synced". So in just that state `Neighbours` lists the keepers that answer, with `Linked` false.
   Listing them always would be simpler to explain, but would change what every idle visitor reports.
-- **Test.** Seen to fail before: `cases/status/catching_up_is_shown.py`. `TestTheStatusOfAVisitorSaysWhoAnswersAndHowFarBehindItIs` also has the events, and going offline.
+- **Test.** Seen to fail before: `cases/status/catching_up_is_shown.py`. `TestTheStatusOfAClientSaysWhoAnswersAndHowFarBehindItIs` also has the events, and going offline.

@@ -5,5 +5,5 @@
   And a member that left while paused stayed on every roll, so a later restore refused sends until `GiveUp`.
 - **Cause.** A leaver that held no message was released once no *linked* neighbour lacked its roll, and so at once if it had no link. But the roll, its addresses and its own word that it has left are data too.
 - **Fix.** It is released only once a member that stays has answered a bequest, which shows the present roll to be on its disk, or if nobody on the roll stays.
-- **Tests.** `TestLeaverWhoseHistoryHasExpiredStillHandsOnItsRoll` fails without the fix. `leaving/empty_leaver_keeps_channel_connected` and `restores/does_not_wait_for_empty_leaver` pass (real).
+- **Tests.** `TestLeaverWhoseHistoryHasExpiredStillHandsOnItsMemberList` fails without the fix. `leaving/empty_leaver_keeps_channel_connected` and `restores/does_not_wait_for_empty_leaver` pass (real).
 - **Cost.** A member with an empty log that leaves offline stays in `Leaving` until it reaches another, like any other leaver. One whose roll is a crowd has no names to hand on, and still goes at once.

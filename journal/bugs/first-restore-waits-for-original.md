@@ -7,5 +7,5 @@
 - **Fix.** The ID that a folder had before a start is worked out from its settings, and not from its roll. The ID has a number of its own, which damage leaves alone: only a copy takes another.
   A recovery still draws a mark, since even one that only refetches cannot prove that no later message of its chain is out there.
 - **The same cause elsewhere.** Each recovery from damage left a replaced name on every roll. The last leaver waited for it, and 48 of them made a crowd of two members, in which a recovery waits for no known member.
-- **Tests.** `TestBackupWithNoRollDoesNotWaitForItsOriginal`, `TestBackupDoesNotWaitForAnOriginalThatWasDamagedSince` and `TestDamageLeavesNoNameForTheLastLeaverToWaitFor` all fail without it. Case `restores/first_restore_does_not_wait_for_original`, in its three kinds.
+- **Tests.** `TestBackupWithNoMemberListDoesNotWaitForItsOriginal`, `TestBackupDoesNotWaitForAnOriginalThatWasDamagedSince` and `TestDamageLeavesNoNameForTheLastLeaverToWaitFor` all fail without it. Case `restores/first_restore_does_not_wait_for_original`, in its three kinds.
 - **Cost.** A field in the settings. If it is absent, the mark stands for it.

@@ -4,5 +4,5 @@
 - **How it showed** (simulated). A phone lacked 34 messages for 40 minutes. Each `Sync` failed, and nothing was reported.
 - **Cause.** A gap is searched for only if a new message or a neighbour's head waits for it. The keepers' heads did not count.
 - **Fix.** They do.
-- **Test.** Seen to fail before: `TestAVisitorSearchesUnderAHeadThatHoldsNoMessage`.
+- **Test.** Seen to fail before: `TestAClientSearchesUnderAHeadThatHoldsNoMessage`.
 - **Cost.** None that we know of.

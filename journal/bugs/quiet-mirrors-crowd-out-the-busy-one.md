@@ -8,4 +8,4 @@ Two keepers that had restarted also filled their 32 places with quiet channels, 
 
 **Fix.** The longest windows share what the others leave. Eight further places are only for channels whose readers take much at present.
 
-**Test.** `internal/proto/mirror/service_test.go` has both rules. They have not run on many machines. A simulated channel of 600 with a window cut in proportion did not reproduce the failure: its line share fell from 0.23 to 0.18, and it drained as fast. The keepers were also short of CPU while all phones woke, so this was not the only cause.
+**Test.** `internal/proto/keeper/mirror/service_test.go` has both rules. They have not run on many machines. A simulated channel of 600 with a window cut in proportion did not reproduce the failure: its line share fell from 0.23 to 0.18, and it drained as fast. The keepers were also short of CPU while all phones woke, so this was not the only cause.

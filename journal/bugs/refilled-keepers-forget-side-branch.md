@@ -4,5 +4,5 @@
 - **How it showed.** A phone never got 20 expired messages, and was told of no gap (simulated).
 - **Cause.** A keeper named a head that had expired at its sibling only while its own log was no higher.
 - **Fix.** It stores the 16 latest such heads, and names each until its log cites it.
-- **Tests.** `TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers` fails without the fix.
+- **Tests.** `TestAClientHearsOfAnExpiredSideBranchFromRefilledKeepers` fails without the fix.
 - **Cost.** None.

@@ -6,4 +6,4 @@
 - **A second fix.** The node skips that write if the commit failed for lack of room, since a full disk must go on committing. A crash in the middle of the next commit can also leave the gaps. No order of writes closes that, since the log's records may reach the disk before their commit.
   So a start now retracts each listed gap whose record in the log has no mark. A true gap is always logged with one.
 - **What is left.** A false gap stays if its bundle is marked for another, true one. The failed commit's other gaps stay too, as if it had succeeded. Neither loses a message.
-- **Tests.** `TestARestartDoesNotReviveAWaiverWhoseCommitFailed` failed without the first fix, and `TestAStartRetractsTheGapsOfAFailedCommitThatWasNotUndone` without the second.
+- **Tests.** `TestARestartDoesNotReviveASkipMarkerWhoseCommitFailed` failed without the first fix, and `TestAStartRetractsTheGapsOfAFailedCommitThatWasNotUndone` without the second.

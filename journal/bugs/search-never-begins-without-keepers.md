@@ -5,4 +5,4 @@
 - **Cause.** A gap opens once its ID has been awaited for two looks, which takes 3 s, or at once if two keepers have denied it. Silent keepers deny nothing.
   A wiped phone that knew the keepers only from its invite had nobody to ask at all.
 - **Fix.** Silent keepers count as denying once a neighbour has answered, as keepers that have lost the channel already did. A member that knows its keepers only by name searches at once for each gap that has outlasted a sleep.
-- **Tests.** `TestSilentKeepersCountAsDenyingOnlyIfANeighbourAnswers`, seen to fail, and `TestAMemberWithNoVisitorSeeksTheGapsThatOutlastASleep`, which tests new calls and so could not run before.
+- **Tests.** `TestSilentKeepersCountAsDenyingOnlyIfANeighbourAnswers`, seen to fail, and `TestAMemberWithNoClientSeeksTheGapsThatOutlastASleep`, which tests new calls and so could not run before.

@@ -4,5 +4,5 @@
 - **How it showed** (real, 3 of 3). It came between `After` and `Sleep`. And a phone that died between its look and its fetch got no reminder (scripted).
 - **Cause.** A visitor's watch counted as reading, and the start of a look as fetching.
 - **Fix.** A subscriber reports both. Only the readers of the public API count: a first try hooked the engine's `Read`, which the node also calls to count authors.
-- **Test.** `TestAVisitorIsPushedWhatItsAppHasNotRead` and `TestAVisitThatFetchesNothingEndsNoReminder`, seen to fail.
+- **Test.** `TestAClientIsPushedWhatItsAppHasNotRead` and `TestAVisitThatFetchesNothingEndsNoReminder`, seen to fail.
 - **Cost.** Three small calls in a wake with news, and one for each read on a visit, at most ten a second. A report that is lost costs one more push.

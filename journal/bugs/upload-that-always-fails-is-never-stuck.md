@@ -8,4 +8,4 @@ fail at the same moment.
 
 **Fix.** Once a keeper has stopped answering during an upload, that upload no longer counts as progress, and the next keeper gets its turn (`share.interrupted` in `visit/deposit.go`).
 
-**Test.** `TestAVisitorFromNowGetsALateMessageUnderItsStart` failed when the feed changed the timing, and passes with the fix.
+**Test.** `TestAClientFromNowGetsALateMessageUnderItsStart` failed when the feed changed the timing, and passes with the fix.

@@ -6,7 +6,7 @@
 - **Fix.** Pages begin at 6 KB and grow while they come quickly. A long bundle comes in parts, which are stored. The refill goes on after its look has ended. What two keepers lack is a reason to link.
 - **Tried first** (real, by the tester). Two ancestors in a page instead of seven passed the case, but cannot help a single message that takes longer than a wake.
 - **Result** (real, one run each). The 19 messages came in 3 wakes and 328 KB, or in 5 and 552 KB without the fix below. With 60 KB each at 400 kbit/s they took 7 wakes, or 12 without it. The 40 lines came in the first wake.
-- **Tests.** Seen to fail before: the four in `internal/proto/visit/refill_test.go`.
+- **Tests.** Seen to fail before: the four in `internal/proto/feed/rpc/refill_test.go`.
 - **Cost,** by the code. With a gap that the keepers lack, a `Sync` takes two more round trips instead of one. If they are busy, the phone waits for its next look and does not link.
 
 ## The refill then kept the news away

@@ -20,12 +20,12 @@ import (
 const maxItems = 6
 
 // parts names the fields of a channel that decide what it fetches, and from whom.
-var parts = []string{"onVisit", "wokeAt", "feeding", "following", "planner", "visitor"}
+var parts = []string{"onVisit", "wokeAt", "feeding", "following", "planner", "client"}
 
 // opened names the packages whose structs are shown behind a pointer. Others would lead to all of the node.
-var opened = []string{"feed", "visit", "need"}
+var opened = []string{"feed", "rpc", "linkplan"}
 
-// Channel writes a channel's status, its gaps and its visitor. It leaves out zero fields, and gives times in seconds from now.
+// Channel writes a channel's status, its gaps and its client. It leaves out zero fields, and gives times in seconds from now.
 func Channel(out io.Writer, now mono.Time, c *engine.Channel) {
 	w := writer{now: now, seen: map[pointer]int{}}
 	fields := reflect.ValueOf(c).Elem()

@@ -42,7 +42,7 @@ type Options struct {
 	Slack time.Duration
 	// FaultMemory, unless zero, replaces plan.FaultMemory in judging a declaration of missing.
 	FaultMemory time.Duration
-	// Traced says that the driver knows what every message follows, and has recorded a waiver for each that waits for a
+	// Traced says that the driver knows what every message follows, and has recorded a skip marker for each that waits for a
 	// missing one. Then following a destroyed message is no excuse by itself.
 	Traced bool
 	// Asleep, unless nil, reports whether the driver has kept a phone from its links at a time, with no fault in the history.
@@ -125,8 +125,8 @@ type worker struct {
 	// The rest is scratch space for the node at hand.
 	own, waited set
 	posts       set // the Seqs of those that the app has had a try of, in this life
-	unowed      set // ranks that were waived in any life
-	waived      waived
+	unowed      set // ranks that were skipped in any life
+	skipped     skipped
 	learnt      growth
 	reader      reader
 	times       []int64

@@ -91,7 +91,7 @@ func (f *facts) addPushes(pushes []push) {
 	}
 }
 
-// checkKeeperSyncs judges those that ended in one life. The worker's waived must be that life's.
+// checkKeeperSyncs judges those that ended in one life. The worker's skipped must be that life's.
 func (w *worker) checkKeeperSyncs(t *thread, life int) {
 	if len(t.keeperSyncs) == 0 {
 		return
@@ -103,7 +103,7 @@ func (w *worker) checkKeeperSyncs(t *thread, life int) {
 			continue
 		}
 		for seq := range uint32(t.messages) {
-			if w.times[seq] <= call.end || w.waived.all.has(c.bySeq[seq]) {
+			if w.times[seq] <= call.end || w.skipped.all.has(c.bySeq[seq]) {
 				continue
 			}
 			if at, kept := c.Kept[seq]; kept && at+w.options.Slack.Microseconds() < call.at {

@@ -56,19 +56,19 @@ func TestKeepersPromises(t *testing.T) {
 	}
 }
 
-func TestSyncJustBeforeAWipeIsJudgedByTheWaiversOfThatLife(t *testing.T) {
-	for waived, want := range map[bool]report.Promises{true: {}, false: {FalselySynced: 1}} {
+func TestSyncJustBeforeAWipeIsJudgedByTheSkipMarkersOfThatLife(t *testing.T) {
+	for skipped, want := range map[bool]report.Promises{true: {}, false: {FalselySynced: 1}} {
 		s := kept(t)
 		s.phones[bob].SyncedByKeepers(at(7), 0, at(6.1))
 		s.hit(scenario.Wipe, bob, 7.01, 8)
 		s.phones[bob].SetBack(at(7.01), judge.Wiped)
-		if waived {
-			s.phones[bob].WaivedEarlier(at(7), 0, []plan.Seq{0}, judge.Before)
+		if skipped {
+			s.phones[bob].SkippedEarlier(at(7), 0, []plan.Seq{0}, judge.Before)
 		}
 		s.phones[cat].Woke(at(20))
 		s.get(20, 0, bob, cat)
 		if r := s.judge(t); r.Promises != want {
-			t.Errorf("waived is %v: %+v", waived, r.Promises)
+			t.Errorf("waived is %v: %+v", skipped, r.Promises)
 		}
 	}
 }

@@ -7,9 +7,9 @@ import (
 )
 
 // This file is the rule on late messages. A mark excuses nothing: a message may come after those that follow it only if
-// the member was entitled to go without it (waiver.go), and then it must be marked.
+// the member was entitled to go without it (skipmarker.go), and then it must be marked.
 
-// countLate judges a marked entry. The worker's waived must be that of its life.
+// countLate judges a marked entry. The worker's skipped must be that of its life.
 //
 // Nobody knows what a lost message followed, so from its first gap on a member may mark what turns out to be in order.
 // A member from now inherits that doubt with its start. Otherwise it may mark only history, and what is lower than
@@ -18,7 +18,7 @@ func (w *worker) countLate(t *thread, life int, e event) {
 	c, by := w.ledgers[t.channel], e.at+w.options.Slack.Microseconds()
 	gaps := t.lives[life].gaps
 	gaveUp := len(gaps) > 0 && gaps[0].at <= by
-	skipped := w.plan.FromNow(t.channel, w.node, w.history) && (w.waived.all.has(c.bySeq[e.seq]) || c.FirstGap <= by || e.is(UnderLate))
+	skipped := w.plan.FromNow(t.channel, w.node, w.history) && (w.skipped.all.has(c.bySeq[e.seq]) || c.FirstGap <= by || e.is(UnderLate))
 	if w.sheet.Tally.Late++; !gaveUp && !skipped {
 		w.sheet.Tally.WronglyLate++
 		w.cite("got message %d of channel %d marked late at %v, though it had neither skipped it nor given anything up", e.seq, t.channel, asDuration(e.at))
@@ -32,7 +32,7 @@ func (w *worker) checkGaps(t *thread, life int) {
 	if len(l.gaps) == 0 {
 		return
 	}
-	for _, v := range l.waivers {
+	for _, v := range l.skipMarkers {
 		if v.grounds == Needless && v.at >= l.from {
 			w.sheet.Tally.FalseGaps++
 			w.cite("reported message %d of channel %d as given up, though it is from before its start", v.first, t.channel)

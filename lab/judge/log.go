@@ -27,7 +27,7 @@ const (
 	opRepair               // fault, 0, copies in repairUnits
 	opUsage                // 0, CPU nanoseconds, resident bytes
 	opTraffic              // second, bytes up, bytes down, packets sent
-	opWaived               // first Seq, count, Grounds
+	opSkipped              // first Seq, count, Grounds
 	opMarked               // the Marks of the next delivery
 	opGaveUp               // Seq or plan.Corrupt
 	opKeeps                // entries
@@ -62,7 +62,7 @@ func micros(t mono.Time) int64 { return int64(t) / 1000 }
 // operands says how many each op has.
 var operands = [firstGot]int{
 	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
-	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opWaived: 3, opGaveUp: 1, opKeeps: 1,
+	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opSkipped: 3, opGaveUp: 1, opKeeps: 1,
 	opMarked: 1, opRetry: 2, opNap: 2, opLook: 2, opLookCost: 2, opKept: 3, opKeeperSync: 2, opPushed: 3,
 	opEncoded: 2, opBundleBytes: 2, opDiscarded: 1, opPreviewed: 2, opMentions: 2, opListens: 2,
 }

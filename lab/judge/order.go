@@ -105,8 +105,8 @@ type reader struct {
 	sound set
 }
 
-func (r *reader) reset(messages, backlog int, waived set) {
-	r.got, r.sound, r.passed = r.got.empty(messages), r.sound.empty(messages), append(r.passed[:0], waived...)
+func (r *reader) reset(messages, backlog int, skipped set) {
+	r.got, r.sound, r.passed = r.got.empty(messages), r.sound.empty(messages), append(r.passed[:0], skipped...)
 	r.got.addBelow(backlog)
 	r.passed.addBelow(backlog)
 	r.floor = r.passed.firstGap(uint32(backlog))

@@ -28,7 +28,7 @@ type toy struct {
 	payloads map[name][]byte
 	chunks   [][]byte
 	mischief float64
-	// forgetful is the chance that a phone waives some messages instead of reading the next.
+	// forgetful is the chance that a phone skips some messages instead of reading the next.
 	forgetful float64
 }
 
@@ -123,13 +123,13 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 		if !slices.Contains(y.plan.ChannelsOf(phone), int32(m.channel)) {
 			continue
 		}
-		waived := slices.ContainsFunc(mine.waivers, func(v waiver) bool { return v.name == m })
-		if !mine.got[m] && !waived && y.rng.Float64() < y.forgetful {
+		skipped := slices.ContainsFunc(mine.skipMarkers, func(v skipMarker) bool { return v.name == m })
+		if !mine.got[m] && !skipped && y.rng.Float64() < y.forgetful {
 			order := y.twin.memory[peer].order
-			y.waive(now, phone, order[i:min(i+1+y.rng.IntN(4), len(order))])
-		} else if (mine.got[m] || waived) && y.rng.IntN(100) == 0 && y.errs() || !mine.got[m] && !waived && !y.errs() {
+			y.skip(now, phone, order[i:min(i+1+y.rng.IntN(4), len(order))])
+		} else if (mine.got[m] || skipped) && y.rng.IntN(100) == 0 && y.errs() || !mine.got[m] && !skipped && !y.errs() {
 			y.read(now, phone, m)
-		} else if !mine.got[m] && waived && y.rng.IntN(200) == 0 || !mine.got[m] && y.errs() {
+		} else if !mine.got[m] && skipped && y.rng.IntN(200) == 0 || !mine.got[m] && y.errs() {
 			y.readLate(now, phone, m)
 		}
 		if s := y.twin.sends[m]; s != nil && s.author == phone && s.confirmed == mono.Never && (peer != phone || y.errs()) {
@@ -139,19 +139,19 @@ func (y *toy) copyFrom(now mono.Time, phone, peer int) {
 	}
 }
 
-// waive notes those of the messages that are in the first one's channel, on any grounds.
-func (y *toy) waive(now mono.Time, phone int, messages []name) {
+// skip notes those of the messages that are in the first one's channel, on any grounds.
+func (y *toy) skip(now mono.Time, phone int, messages []name) {
 	grounds, mine := judge.Grounds(y.rng.IntN(3)), y.twin.memory[phone]
 	var seqs []plan.Seq
 	var last name
 	for _, m := range messages {
 		if m.channel == messages[0].channel {
 			last = m
-			seqs, mine.waivers = append(seqs, m.seq), append(mine.waivers, waiver{m, now, grounds})
+			seqs, mine.skipMarkers = append(seqs, m.seq), append(mine.skipMarkers, skipMarker{m, now, grounds})
 		}
 	}
 	slices.Sort(seqs)
-	y.phones[phone].Waived(now, messages[0].channel, seqs, grounds)
+	y.phones[phone].SkipState(now, messages[0].channel, seqs, grounds)
 	if grounds != judge.Before {
 		y.phones[phone].GaveUp(now, last.channel, last.seq)
 		mine.gaps = append(mine.gaps, note{name: last, at: now})

@@ -145,7 +145,7 @@ func (r *Recorder) GotMarked(now mono.Time, channel int, seq plan.Seq, marks Mar
 }
 
 // GaveUp notes that the app was told of an ID that its node has given up. seq is the message with that ID,
-// or plan.Corrupt if the driver knows of none. The record waives nothing.
+// or plan.Corrupt if the driver knows of none. The record skips nothing.
 func (r *Recorder) GaveUp(now mono.Time, channel int, seq plan.Seq) {
 	r.seek(now, channel)
 	r.put(opGaveUp, int64(seq))
@@ -181,44 +181,44 @@ func (r *Recorder) Missing(now mono.Time, channel int, ref uint64, holders []int
 	}
 }
 
-// Waived notes that the app may not get some messages, which must be in ascending order.
-func (r *Recorder) Waived(now mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
+// SkipState notes that the app may not get some messages, which must be in ascending order.
+func (r *Recorder) SkipState(now mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
 	for len(seqs) > 0 {
 		run := 1
 		for run < len(seqs) && seqs[run] == seqs[run-1]+1 {
 			run++
 		}
-		r.waive(now, channel, seqs[0], run, grounds)
+		r.skip(now, channel, seqs[0], run, grounds)
 		seqs = seqs[run:]
 	}
 }
 
-// WaivedEarlier is Waived for a moment that the app has since been set back from. Its present life gains nothing.
-func (r *Recorder) WaivedEarlier(then mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
-	r.Waived(then, channel, seqs, grounds|inEndedLife)
+// SkippedEarlier is SkipState for a moment that the app has since been set back from. Its present life gains nothing.
+func (r *Recorder) SkippedEarlier(then mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
+	r.SkipState(then, channel, seqs, grounds|inEndedLife)
 }
 
 // Began notes that an app that joined from now has started. It is for a driver that cannot tell what the
-// members it met had, and waives all that anybody had.
-func (r *Recorder) Began(now mono.Time, channel int) { r.waive(now, channel, 0, 0, began) }
+// members it met had, and skips all that anybody had.
+func (r *Recorder) Began(now mono.Time, channel int) { r.skip(now, channel, 0, 0, began) }
 
 // Gap notes that the app was told of messages that it will not get. It is for a driver that cannot tell
-// which, or who holds them, and waives all but those of members that keep everything and are never hit.
-// ref is the product's name for what was given up, or zero. If that is a message, nothing written after it is waived.
+// which, or who holds them, and skips all but those of members that keep everything and are never hit.
+// ref is the product's name for what was given up, or zero. If that is a message, nothing written after it is skipped.
 func (r *Recorder) Gap(now mono.Time, channel int, ref uint64) {
 	r.seek(now, channel)
-	r.put(opWaived, int64(ref), 0, int64(gap))
+	r.put(opSkipped, int64(ref), 0, int64(gap))
 }
 
 // Trimmed notes that so many entries left the log while the app could not read. A driver must not note
 // those that an app missed though it read promptly.
 func (r *Recorder) Trimmed(now mono.Time, channel, entries int) {
-	r.waive(now, channel, 0, entries, trimmed)
+	r.skip(now, channel, 0, entries, trimmed)
 }
 
-func (r *Recorder) waive(now mono.Time, channel int, first plan.Seq, count int, grounds Grounds) {
+func (r *Recorder) skip(now mono.Time, channel int, first plan.Seq, count int, grounds Grounds) {
 	r.seek(now, channel)
-	r.put(opWaived, int64(first), int64(count), int64(grounds))
+	r.put(opSkipped, int64(first), int64(count), int64(grounds))
 }
 
 // SetBack notes that the app is again as it was at the time to, which may be Wiped.

@@ -50,9 +50,9 @@ func (w *worker) caughtUp(side uint64, end int64) int64 {
 			t := &w.threads[i]
 			w.times = w.hadSince(t, life, w.times)
 			c := w.ledgers[t.channel]
-			w.waive(t, life)
+			w.skip(t, life)
 			for seq, since := range w.times {
-				if since > done && c.due(uint32(seq), side, end) && !w.waived.free.has(c.bySeq[seq]) {
+				if since > done && c.due(uint32(seq), side, end) && !w.skipped.free.has(c.bySeq[seq]) {
 					done = since
 				}
 			}

@@ -26,7 +26,7 @@ func (w *worker) countTry(t *thread, life int, e event) {
 func (w *worker) mayHaveMissedTry(t *thread, life int, e event) bool {
 	c := w.ledgers[t.channel]
 	post := c.byRank[c.bySeq[e.seq]].post
-	return slices.ContainsFunc(t.lives[life].waivers, func(v waiver) bool {
+	return slices.ContainsFunc(t.lives[life].skipMarkers, func(v skipMarker) bool {
 		return v.grounds == trimmed && slices.ContainsFunc(c.Sends, func(s send) bool { return s.Post == post && s.Seq != e.seq && s.Due <= v.at })
 	})
 }

@@ -73,8 +73,8 @@ type life struct {
 	// backlog says that the app starts with the channel's backlog, and kept what else it remembers.
 	backlog bool
 	kept    []event
-	// waivers are those that it remembers, and those of this life.
-	waivers []waiver
+	// skipMarkers are those that it remembers, and those of this life.
+	skipMarkers []skipMarker
 	// gaps are the reports of IDs given up, likewise. The Seq of one may be plan.Corrupt.
 	gaps []event
 	// previews are the messages that it was shown outside its log, likewise.
@@ -134,10 +134,10 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 			return false
 		}
 		s.missing = append(s.missing, declaration{Phone: s.node, Channel: t.channel, At: at, ID: args[1], Looked: args[0] != 0})
-	case opWaived:
+	case opSkipped:
 		ended := args[2]&int64(inEndedLife) != 0
 		args[2] &^= int64(inEndedLife)
-		record := waiver{at, uint32(args[0]), uint32(args[1]), Grounds(args[2]), 0}
+		record := skipMarker{at, uint32(args[0]), uint32(args[1]), Grounds(args[2]), 0}
 		if record.grounds == gap {
 			record.ref = args[0]
 		}
@@ -148,7 +148,7 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		if ended {
 			l = &t.lives[max(0, min(t.lifeAt(at), len(t.lives)-2))]
 		}
-		l.waivers = append(l.waivers, record)
+		l.skipMarkers = append(l.skipMarkers, record)
 	case opGaveUp:
 		if t == nil || !t.knows(args[0]) && args[0] != int64(plan.Corrupt) {
 			return false
@@ -256,7 +256,7 @@ func (t *thread) setBack(at, to int64) {
 	if to != micros(Wiped) {
 		then := t.lifeAt(to)
 		next.backlog, next.kept = t.lives[then].backlog, slices.Clone(t.lives[then].kept)
-		next.waivers = slices.DeleteFunc(slices.Clone(t.lives[then].waivers), func(w waiver) bool { return w.at > to })
+		next.skipMarkers = slices.DeleteFunc(slices.Clone(t.lives[then].skipMarkers), func(w skipMarker) bool { return w.at > to })
 		next.gaps = slices.DeleteFunc(slices.Clone(t.lives[then].gaps), func(e event) bool { return e.at > to })
 		next.previews = slices.DeleteFunc(slices.Clone(t.lives[then].previews), func(e event) bool { return e.at > to })
 		for _, e := range t.fresh(then) {

@@ -50,7 +50,7 @@ type memory struct {
 	order       []name
 	got, called map[name]bool
 	since       map[name]mono.Time // sent or got
-	waivers     []waiver
+	skipMarkers []skipMarker
 	// late holds what it got marked, and gaps the reports of what was given up.
 	late map[name]bool
 	gaps []note
@@ -64,8 +64,8 @@ type delivery struct {
 	before []name
 }
 
-// waiver is a message that an app was told, or chose, not to get.
-type waiver struct {
+// skipMarker is a message that an app was told, or chose, not to get.
+type skipMarker struct {
 	name
 	at      mono.Time
 	grounds judge.Grounds
@@ -101,15 +101,15 @@ func (m *memory) gaveUp(channel int, at mono.Time) bool {
 	return slices.ContainsFunc(m.gaps, func(g note) bool { return g.channel == channel && g.at <= at })
 }
 
-// waives reports whether the app gets a message late or never, on one of the given grounds.
-func (m *memory) waives(n name, grounds ...judge.Grounds) bool {
+// skips reports whether the app gets a message late or never, on one of the given grounds.
+func (m *memory) skips(n name, grounds ...judge.Grounds) bool {
 	sent := slices.ContainsFunc(m.notes, func(own note) bool { return own.name == n && own.sent })
-	return (!m.got[n] || m.late[n]) && slices.ContainsFunc(m.waivers, func(v waiver) bool {
+	return (!m.got[n] || m.late[n]) && slices.ContainsFunc(m.skipMarkers, func(v skipMarker) bool {
 		return v.name == n && slices.Contains(grounds, v.grounds) && (v.grounds != judge.Before || !sent && !m.called[n])
 	})
 }
 
-func (m *memory) notOwed(n name) bool { return m.waives(n, judge.Before, judge.Unheld) }
+func (m *memory) notOwed(n name) bool { return m.skips(n, judge.Before, judge.Unheld) }
 
 func newTwin(p *plan.Plan, history *plan.History) *twin {
 	w := &twin{plan: p, history: history, sends: map[name]*call{}, pasts: map[name][]name{}, first: map[pair]mono.Time{}}
@@ -148,9 +148,9 @@ func (w *twin) setBack(now mono.Time, phone int, to mono.Time) {
 			next.add(n)
 		}
 	}
-	for _, v := range w.memoryAt(phone, to).waivers {
+	for _, v := range w.memoryAt(phone, to).skipMarkers {
 		if v.at <= to {
-			next.waivers = append(next.waivers, v)
+			next.skipMarkers = append(next.skipMarkers, v)
 		}
 	}
 	for _, g := range w.memoryAt(phone, to).gaps {
@@ -367,7 +367,7 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 			count(&want.Late, era.late[d.name])
 			count(&want.Promises.WronglyLate, era.late[d.name] && !gaveUp)
 			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool {
-				return !era.waives(n, judge.Before, judge.Unheld, judge.Withheld)
+				return !era.skips(n, judge.Before, judge.Unheld, judge.Withheld)
 			}))
 		}
 		for n := range era.got {

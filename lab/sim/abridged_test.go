@@ -103,7 +103,7 @@ func TestOmittedMessageIsFetchedFromAMemberThatHasTheBundleWhole(t *testing.T) {
 	s.join().hearsInOrder(20*time.Second, first.ID, second.ID)
 }
 
-func TestOmittedMessageUnderTheHorizonIsNotWaitedFor(t *testing.T) {
+func TestOmittedMessageUnderTheWatermarkIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	s.invite.RetainBytes = storageCap

@@ -29,27 +29,27 @@ func star(t *testing.T, count int) (s *story, host *person, phones []*person) {
 func TestLeaverHandsOnTheAddressOfEveryMember(t *testing.T) {
 	t.Parallel()
 	s, host, phones := star(t, 20)
-	first, heir := phones[0], phones[len(phones)-1]
-	heir.restart()
+	first, successor := phones[0], phones[len(phones)-1]
+	successor.restart()
 	id := host.say("the meeting has moved")
-	heir.hears(time.Minute, id)
+	successor.hears(time.Minute, id)
 	host.quit()
 	s.wait(time.Minute)
 	first.restart()
 	first.hears(10*time.Minute, id)
 }
 
-func TestMemberDialsItsRollAlthoughItHasLostItsNeighbours(t *testing.T) {
+func TestMemberDialsItsMemberListAlthoughItHasLostItsNeighbours(t *testing.T) {
 	t.Parallel()
 	_, host, phones := star(t, 2)
-	first, heir := phones[0], phones[1]
-	heir.restart()
+	first, successor := phones[0], phones[1]
+	successor.restart()
 	id := host.say("the meeting has moved")
-	heir.hears(time.Minute, id)
+	successor.hears(time.Minute, id)
 	host.quit()
-	heir.kill()
-	heir.lose(func(name string) bool { return path.Ext(name) == ".neighbours" })
-	heir.restart()
+	successor.kill()
+	successor.lose(func(name string) bool { return path.Ext(name) == ".neighbours" })
+	successor.restart()
 	first.restart()
 	first.hears(2*time.Minute, id)
 }

@@ -7,7 +7,7 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
-func TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway(t *testing.T) {
+func TestSuccessorWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway(t *testing.T) {
 	t.Parallel()
 	for budget, waits := range map[int64]bool{8 << 20: true, 1 << 30: false} {
 		s, ann, bob, cat, id := lastWords(t)
@@ -27,12 +27,12 @@ func TestHeirWithADiskBudgetReleasesNoLeaverWhileAMemberIsAway(t *testing.T) {
 	}
 }
 
-func TestAnHeirHasNoSmallerBudgetOrShareThanItsLeaver(t *testing.T) {
+func TestASuccessorHasNoSmallerBudgetOrShareThanItsLeaver(t *testing.T) {
 	t.Parallel()
 	type disk struct{ megabytes, channels int64 }
 	for _, c := range []struct {
-		leaver, heir disk
-		waits        bool
+		leaver, successor disk
+		waits             bool
 	}{
 		{disk{1000, 1}, disk{10, 1}, true},
 		{disk{800, 8}, disk{200, 1}, true},
@@ -44,7 +44,7 @@ func TestAnHeirHasNoSmallerBudgetOrShareThanItsLeaver(t *testing.T) {
 		s, ann, bob, cat, id := lastWords(t)
 		other := bob.invite
 		for i, p := range []*person{ann, bob} {
-			d := []disk{c.leaver, c.heir}[i]
+			d := []disk{c.leaver, c.successor}[i]
 			p.do(func() { p.node.SetBudget(p.clock, d.megabytes<<20, func(error) {}) })
 			for range d.channels - 1 {
 				other.Secret[9]++

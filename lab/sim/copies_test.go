@@ -21,8 +21,8 @@ func TestCloneOfARecoveringBackupDoesNotWaitItsTimeTwice(t *testing.T) {
 	copied := ann.backUp()
 	s.wait(5 * time.Second)
 	clone.restore(copied)
-	clone.hears(time.Minute, ann.sayWhenFree(canvassTime, "the original"))
-	bob.hears(time.Minute, clone.sayWhenFree(canvassTime/2+recoveryWait, "the clone"))
+	clone.hears(time.Minute, ann.sayWhenFree(surveyTime, "the original"))
+	bob.hears(time.Minute, clone.sayWhenFree(surveyTime/2+recoveryWait, "the clone"))
 }
 
 // The plain copy has sent nothing that it lacks, so no recovery tells it that it was put back.
@@ -35,7 +35,7 @@ func TestPlainCopyOfAnOldMembershipReplacesTheNamesThatItsFolderTookLater(t *tes
 		ann.restart()
 		ann.kill()
 		settings, _ := folder.LoadSettings(ann.disk, storySecret.Channel())
-		settings.Device, settings.Roll = 0, folder.Roll{}
+		settings.Device, settings.MemberList = 0, folder.MemberList{}
 		s.expect(folder.SaveSettings(ann.disk, settings) == nil, "the settings can be changed")
 		s.heal()
 		bob.restart()
@@ -48,7 +48,7 @@ func TestPlainCopyOfAnOldMembershipReplacesTheNamesThatItsFolderTookLater(t *tes
 		s.wait(time.Minute)
 		ann = ann.moveTo(plain)
 		s.wait(2 * time.Minute)
-		ann.hears(time.Minute, bob.moveTo(bob.archive()).sayWhenFree(canvassTime+2*recoveryWait, "back"))
+		ann.hears(time.Minute, bob.moveTo(bob.archive()).sayWhenFree(surveyTime+2*recoveryWait, "back"))
 	}
 }
 
@@ -66,7 +66,7 @@ func TestPlainCopyOfAnOldMembershipWaitsForASecondDeviceThatItKnows(t *testing.T
 				p.restart()
 				p.kill()
 				if settings, _ := folder.LoadSettings(p.disk, storySecret.Channel()); old {
-					settings.Device, settings.Roll = 0, folder.Roll{}
+					settings.Device, settings.MemberList = 0, folder.MemberList{}
 					s.expect(folder.SaveSettings(p.disk, settings) == nil, "the settings can be changed")
 				}
 			}

@@ -232,8 +232,8 @@ func TestNewcomerDoesNotEndTheWaitForTheMemberThatIsAway(t *testing.T) {
 	}
 }
 
-// The addresses take six frames. Only the heir needs them all, and it gets them together.
-func TestDepartureFromALongRollTakesFewRoundTrips(t *testing.T) {
+// The addresses take six frames. Only the successor needs them all, and it gets them together.
+func TestDepartureFromALongMemberListTakesFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{phones: 44})
 	for range 44 {
@@ -251,7 +251,7 @@ func TestDepartureFromALongRollTakesFewRoundTrips(t *testing.T) {
 	s.expect(took[len(took)/2] < 700*time.Millisecond, "the departures took %v, want most under 700 ms", took)
 }
 
-func TestLeaverWhoseHistoryHasExpiredStillHandsOnItsRoll(t *testing.T) {
+func TestLeaverWhoseHistoryHasExpiredStillHandsOnItsMemberList(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{noIntroducer: true})
 	s.invite.RetainAge = time.Minute

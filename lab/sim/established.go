@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/lab/plan"
 	"kestrel.example/skein/lab/scenario"
 )

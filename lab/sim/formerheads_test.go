@@ -81,7 +81,7 @@ func TestMemberThatJoinsAgainWaitsForAnAbsentHolderOfAHeadThatLooksGone(t *testi
 	}
 }
 
-// Bob has said that he leaves, but his last words keep his copy. His roll tells Ann so.
+// Bob has said that he leaves, but his last words keep his copy. His member list tells Ann so.
 func TestLastLeaverThatJoinsAgainWhileAnotherThatHasTheLogIsAway(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
@@ -105,7 +105,7 @@ func TestLastLeaverThatJoinsAgainWhileAnotherThatHasTheLogIsAway(t *testing.T) {
 	cat.hearsInOrder(2*time.Minute, first, ann.sayWhenFree(3*time.Minute, "cancel that"))
 }
 
-// Bob's farewell or goodbye takes back what his roll has said. If both are lost she cannot know, and waits until GiveUp.
+// Bob's farewell or goodbye takes back what his member list has said. If both are lost she cannot know, and waits until GiveUp.
 func TestLastLeaverThatJoinsAgainDoesNotWaitForAnotherThatHasDiscardedTheLog(t *testing.T) {
 	t.Parallel()
 	for run := range int64(32) {
@@ -171,10 +171,10 @@ func TestGiveUpEndsTheWaitForAHolderThatNobodyKnows(t *testing.T) {
 	s, ann, _, stranger := comesBackToAStranger(t, true)
 	ann.giveUpMissing()
 	stranger.hears(time.Minute, ann.sayWhenFree(recoveryWait, "back"))
-	s.expect(len(stranger.channel.Settings().Roll.Members) == 1, "the stranger has only her on its roll")
+	s.expect(len(stranger.channel.Settings().MemberList.Members) == 1, "the stranger has only her on its roll")
 }
 
-// recoversAfterManyHaveLeft has Ann leave and be backed up, and be restored once Bob's roll has no room to say that Cat has
+// recoversAfterManyHaveLeft has Ann leave and be backed up, and be restored once Bob's member list has no room to say that Cat has
 // left. It reports whether her recovery ends.
 func recoversAfterManyHaveLeft(t *testing.T, set setting) bool {
 	s := newStory(t, set)
@@ -201,7 +201,7 @@ func TestRestoredLeaverDoesNotWaitForAMemberThatLeftLongAgo(t *testing.T) {
 	}
 }
 
-// If the introducer went on listing them, nothing would tell one whose departure no roll names from a holder that is off.
+// If the introducer went on listing them, nothing would tell one whose departure no member list names from a holder that is off.
 func TestRestoredLeaverHearsOfNoLeaversFromTheIntroducer(t *testing.T) {
 	t.Parallel()
 	stuck := 0

@@ -111,8 +111,8 @@ func TestAGapThatWasRefilledBeforeAJoinFromNowCostsTheNewcomerNoHistory(t *testi
 	s.expect(len(eve.logged()) < 10, "Eve skips the history, but has %d messages", len(eve.logged()))
 }
 
-// In a crowd only an heir ends a leaver's wait. With no limits, any member that has the whole log is one.
-func TestALeaverInACrowdFindsAnHeirUnderDefaultSettings(t *testing.T) {
+// In a crowd only a successor ends a leaver's wait. With no limits, any member that has the whole log is one.
+func TestALeaverInACrowdFindsASuccessorUnderDefaultSettings(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{phones: 52})
 	people := s.gather(52)

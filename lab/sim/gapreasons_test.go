@@ -152,11 +152,11 @@ func TestAnUnconfirmedMessageIsNotUploadedAgainAndAgainForAGapWithoutRoom(t *tes
 func (p *person) giveUpUnknown(count int) {
 	log, err := folder.OnDisk(p.disk, storyCodec, storySecret.Channel())
 	p.story.expect(err == nil, "the log opens: %v", err)
-	var w store.Waiver
+	var w store.SkipMarker
 	for i := range count {
 		w.Gaps = append(w.Gaps, wire.ID{Height: 2, Hash: [wire.HashSize]byte{1, byte(i), byte(i >> 8)}})
 	}
-	log.Waive(w)
+	log.AddSkipMarker(w)
 	err = errors.Join(log.Flush(), log.Close())
 	p.story.expect(err == nil, "the gaps are stored: %v", err)
 }

@@ -188,7 +188,7 @@ func TestNewcomerLearnsOfHistoryFromAMemberThatSkippedItAll(t *testing.T) {
 }
 
 // The others have forgotten the heights of Alice's branch. Walking it from its head takes a round trip for each message.
-func TestLongBranchUnderTheHorizonArrivesBeforeItsHoldersTrimIt(t *testing.T) {
+func TestLongBranchUnderTheWatermarkArrivesBeforeItsHoldersTrimIt(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
 	s.invite.RetainBytes = storageCap

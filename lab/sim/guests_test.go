@@ -24,6 +24,6 @@ func TestGuestsThatLeaveWhileAMemberSleepsMakeNoCrowd(t *testing.T) {
 		}
 		bob.wake()
 		s.wait(5 * time.Second)
-		s.expect(every([]*person{ann, bob, cay}, func(p *person) bool { return !p.channel.Settings().Roll.Crowd }), "nobody counts a crowd")
+		s.expect(every([]*person{ann, bob, cay}, func(p *person) bool { return !p.channel.Settings().MemberList.Crowd }), "nobody counts a crowd")
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/history"
-	"kestrel.example/skein/internal/proto/pace"
+	"kestrel.example/skein/internal/proto/member/history"
+	"kestrel.example/skein/internal/proto/shared/pace"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -151,7 +151,7 @@ func claimTrimmed(r *rogue, height uint64) {
 	bait := r.write(8, invented)
 	var all cut.Cut
 	all.Blind(height + 1)
-	var shelf history.Shelf
+	var shelf history.CutCache
 	shelf.Stock(r.clock, frame.CutForgotten, 0, history.Past{Cut: all})
 	turn := 0
 	r.act = func() {

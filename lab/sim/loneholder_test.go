@@ -7,7 +7,7 @@ import (
 )
 
 // Rosters name a few members each, and for half a minute the introducer takes those that were cut off for awake. So only a
-// muster tells the two that restart of the holder, within the 10 s that Sync gives absent members.
+// peer list tells the two that restart of the holder, within the 10 s that Sync gives absent members.
 func TestSyncFindsTheOnlyRunningHolderAmongManyThatWereCutOff(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(4) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/member/history"
 )
 
 // lowBranches has two newcomers each write before they meet anybody. A member from now gets the very newest, so one would not do.

@@ -10,7 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	pushes "kestrel.example/skein/internal/proto/push"
+	pushes "kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/lab/plan"
 )
 

@@ -62,7 +62,7 @@ func TestBackupOfAnOldMembershipWaitsForASecondDeviceThatItKnows(t *testing.T) {
 				p.restart()
 				p.kill()
 				if settings, _ := folder.LoadSettings(p.disk, storySecret.Channel()); old {
-					settings.Device, settings.Roll = 0, folder.Roll{}
+					settings.Device, settings.MemberList = 0, folder.MemberList{}
 					s.expect(folder.SaveSettings(p.disk, settings) == nil, "the settings can be changed")
 				}
 			}

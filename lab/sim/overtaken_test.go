@@ -37,7 +37,7 @@ func TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported(t *testing.
 		holder.kill()
 		ann.restore(backup)
 		bob.restart()
-		bob.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "cancel that"))
+		bob.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "cancel that"))
 		ann.reportsOvertaken()
 		holder.restart()
 		ann.hears(3*time.Minute, forgotten...)
@@ -125,7 +125,7 @@ func TestLogThatIsFetchedAgainHasNothingOvertaken(t *testing.T) {
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	for range 3 {
-		bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "hello"))
+		bob.hears(time.Minute, ann.sayWhenFree(surveyTime+recoveryWait, "hello"))
 		s.wait(time.Minute)
 		ann.recoverFromDamage()
 		bob.hears(time.Minute, ann.say("again"))

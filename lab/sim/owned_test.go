@@ -11,8 +11,8 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/minutes"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/acllog"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -26,7 +26,7 @@ func TestDrawnOwnedSeeds(t *testing.T) {
 
 // crowdOf returns the records of a channel that so many have joined by one invite, which may then have been revoked.
 func crowdOf(count int, channel wire.ChannelID, owner ed25519.PrivateKey, o *record.Ownership, first []ed25519.PrivateKey, revoked bool) folder.Records {
-	book := minutes.Open(channel, wire.Direct{}, policy.New(o.Owner), o.Records(channel), folder.Records{})
+	book := acllog.Open(channel, wire.Direct{}, policy.New(o.Owner), o.Records(channel), folder.Records{})
 	revocation := record.Draft{Kind: record.Lower, Subject: o.Key()}
 	for i := range count {
 		key := ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(i)))

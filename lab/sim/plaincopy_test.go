@@ -115,7 +115,7 @@ func TestCopyThatMissesAMessagePostsAKeyThatWaitsBehindItOnce(t *testing.T) {
 	s.wait(time.Minute)
 	plain := ann.backUp()
 	ann.restore(ann.archive())
-	ann.sayWhenFree(canvassTime+recoveryWait, "under a new mark")
+	ann.sayWhenFree(surveyTime+recoveryWait, "under a new mark")
 	overrun(s, bob)
 	s.allArrive(time.Minute)
 	first := ann.sendWhenFree(0, "key", "pay 5")

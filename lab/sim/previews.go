@@ -10,9 +10,9 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/proto/feed/preview"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/judge"
 	"kestrel.example/skein/lab/plan"
@@ -292,7 +292,7 @@ func (m *member) checkFollowsPreviews(s *seat, sent sending) {
 
 // noteSkip follows the app's being told of a gap, and reports whether that is one which it has asked for. The app is then owed
 // nothing that the gap stands for, except its own messages and the last that it has previewed since its node started.
-// Those may come late, so they are waived with the rest, and owed again as a refill.
+// Those may come late, so they are skipped with the rest, and owed again as a refill.
 func (m *member) noteSkip(s *seat, id wire.ID) bool {
 	if m.chaos == nil || m.chaos.previewer == nil || !s.channel.SkippedOver(id) {
 		return false
@@ -308,8 +308,8 @@ func (m *member) noteSkip(s *seat, id wire.ID) bool {
 		}
 	}
 	walked, read := new(bitset), s.read.clone()
-	m.waiveLater(s, func(waive func([]plan.Seq, judge.Grounds)) {
-		waive(slices.DeleteFunc(s.lineage.ancestors(id, walked), func(seq plan.Seq) bool { return read.has(int(seq)) }), judge.Before)
+	m.skipLater(s, func(skip func([]plan.Seq, judge.Grounds)) {
+		skip(slices.DeleteFunc(s.lineage.ancestors(id, walked), func(seq plan.Seq) bool { return read.has(int(seq)) }), judge.Before)
 	})
 	return true
 }

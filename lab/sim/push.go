@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"kestrel.example/skein/internal/base/mono"
-	pushes "kestrel.example/skein/internal/proto/push"
+	pushes "kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/lab/plan"
 )
 

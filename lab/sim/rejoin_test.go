@@ -309,11 +309,11 @@ func TestMemberThatLeftLongAgoIsNotWaitedForAgain(t *testing.T) {
 	backup := ann.archive()
 	ann.kill()
 	guest.quit()
-	visitor := s.join()
+	client := s.join()
 	for range 30 {
-		s.within(time.Minute, "the visitor is in", func() bool { return visitor.status().Synced })
-		visitor.quit()
-		visitor.comeBack()
+		s.within(time.Minute, "the visitor is in", func() bool { return client.status().Synced })
+		client.quit()
+		client.comeBack()
 	}
 	ann.restore(backup)
 	ann.sayWhenFree(2*time.Minute, "afterwards")

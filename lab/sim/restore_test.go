@@ -19,8 +19,8 @@ import (
 // recoveryWait is how long the library's Send waits for a recovery.
 const recoveryWait = 10 * time.Second
 
-// canvassTime is how long a backup waits for members that it cannot know.
-const canvassTime = 40 * time.Second
+// surveyTime is how long a backup waits for members that it cannot know.
+const surveyTime = 40 * time.Second
 
 func (p *person) mark() wire.FolderMark { return p.channel.Settings().Mark }
 
@@ -306,7 +306,7 @@ func TestRecoveryDoesNotWaitForAMemberThatHasLeftSinceTheCopy(t *testing.T) {
 		bob.restart()
 		alice.restore(copied)
 		alice.hears(time.Minute, first)
-		alice.sayWhenFree(canvassTime+recoveryWait, "afterwards")
+		alice.sayWhenFree(surveyTime+recoveryWait, "afterwards")
 	}
 }
 
@@ -327,7 +327,7 @@ func TestBackupWaitsForHoldersThatJoinedAfterIt(t *testing.T) {
 		s.wait(100 * time.Second)
 		sleeper.restart()
 		alice.restore(backup)
-		s.expect(alice.sendWhenFree(canvassTime+recoveryWait, "key", "pay 5") == first, "seed %d: the retry gives the first message", seed)
+		s.expect(alice.sendWhenFree(surveyTime+recoveryWait, "key", "pay 5") == first, "seed %d: the retry gives the first message", seed)
 	}
 }
 
@@ -357,7 +357,7 @@ func TestRecoveryDoesNotWaitForAMemberWhosePhoneHasANewID(t *testing.T) {
 		}
 		s.allArrive(time.Minute)
 		s.wait(time.Minute)
-		limit := canvassTime + recoveryWait
+		limit := surveyTime + recoveryWait
 		switch seed / 6 {
 		case 0:
 			alice.restore(backup)
@@ -433,7 +433,7 @@ func TestRecoveryDoesNotWaitForAMemberThatIsBehindButGetsWhatItHasParked(t *test
 		alice.restore(backup)
 		s.wait(2 * time.Second)
 		stuck.pause(false)
-		second := alice.sayWhenFree(canvassTime+recoveryWait, "second")
+		second := alice.sayWhenFree(surveyTime+recoveryWait, "second")
 		bob.hears(time.Minute, first, second)
 		s.expect(slices.Index(bob.log, first) < slices.Index(bob.log, second), "Bob has them in order")
 	}

@@ -10,7 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/member/history"
 )
 
 const storageCap = 256 << 10
@@ -332,7 +332,7 @@ func TestRestoredAuthorWhoseClockIsWrongTooIsReportedByID(t *testing.T) {
 }
 
 // The rogue stands for a carrier that packs a new message, one that it is handed again, and one from an old copy of a folder.
-func TestPackedBundleUnderTheHorizonGivesExactlyItsNewMessages(t *testing.T) {
+func TestPackedBundleUnderTheWatermarkGivesExactlyItsNewMessages(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{noLoss: true})
 	s.invite.RetainBytes = storageCap

@@ -161,7 +161,7 @@ func TestRetryOfAKeyThatARestoreHadLostAfterJoiningAgainFromNow(t *testing.T) {
 	first := ann.sendWhenFree(0, "key", "pay 5")
 	bob.hears(time.Minute, first)
 	ann.restore(backup)
-	bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "back"))
+	bob.hears(time.Minute, ann.sayWhenFree(surveyTime+recoveryWait, "back"))
 	ann.quit()
 	ann.invite.FromNow = true
 	ann.comeBack()

@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
-// Member 0 writes, and has fewer than three neighbours. The last member joins after the others have exchanged their rolls, and
+// Member 0 writes, and has fewer than three neighbours. The last member joins after the others have exchanged their member lists, and
 // is out of member 0's reach. No count of members may make it take its neighbours for all there are.
 func TestAuthorWaitsForAMemberThatOnlyOthersKnowInEveryShape(t *testing.T) {
 	t.Parallel()

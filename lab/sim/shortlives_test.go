@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/member/history"
 )
 
 func TestAProcessThatNeverLivesForASecondTrims(t *testing.T) {

@@ -28,16 +28,16 @@ func (p *person) recoverFromDamage() {
 	p.story.wait(5 * time.Second)
 }
 
-// A backup of an earlier release has no roll, nor has one from before the first link.
-func TestBackupWithNoRollDoesNotWaitForItsOriginal(t *testing.T) {
+// A backup of an earlier release has no member list, nor has one from before the first link.
+func TestBackupWithNoMemberListDoesNotWaitForItsOriginal(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
 	ann, bob := s.pair()
 	s.wait(time.Minute)
 	backup, settings := ann.archive(), ann.channel.Settings()
-	settings.Roll, settings.Restored = folder.Roll{}, true
+	settings.MemberList, settings.Restored = folder.MemberList{}, true
 	s.expect(folder.SaveSettings(backup.disk, settings) == nil, "the settings are written")
-	bob.hears(time.Minute, ann.moveTo(backup).sayWhenFree(canvassTime+recoveryWait, "back"))
+	bob.hears(time.Minute, ann.moveTo(backup).sayWhenFree(surveyTime+recoveryWait, "back"))
 }
 
 func TestBackupDoesNotWaitForAnOriginalThatWasDamagedSince(t *testing.T) {
@@ -48,7 +48,7 @@ func TestBackupDoesNotWaitForAnOriginalThatWasDamagedSince(t *testing.T) {
 	s.wait(time.Minute)
 	backup := ann.archive()
 	ann.recoverFromDamage()
-	bob.hears(time.Minute, ann.moveTo(backup).sayWhenFree(canvassTime+recoveryWait, "back"))
+	bob.hears(time.Minute, ann.moveTo(backup).sayWhenFree(surveyTime+recoveryWait, "back"))
 }
 
 func TestDamageLeavesNoNameForTheLastLeaverToWaitFor(t *testing.T) {
@@ -61,7 +61,7 @@ func TestDamageLeavesNoNameForTheLastLeaverToWaitFor(t *testing.T) {
 		bob.hears(time.Minute, ann.say("again"))
 		ann.recoverFromDamage()
 	}
-	s.expect(!bob.channel.Settings().Roll.Crowd, "two members are no crowd")
+	s.expect(!bob.channel.Settings().MemberList.Crowd, "two members are no crowd")
 	s.leaveInTurn(ann, bob)
 	s.expect(bob.gone(), "the last leaver has gone")
 }
@@ -90,7 +90,7 @@ func TestCopyFromBeforeAJoinReplacesItsEarlierSelf(t *testing.T) {
 		s.wait(time.Minute)
 		bob.restart()
 		s.wait(2 * time.Minute)
-		ann.hears(time.Minute, bob.moveTo(bob.archive()).sayWhenFree(canvassTime+2*recoveryWait, "back"))
+		ann.hears(time.Minute, bob.moveTo(bob.archive()).sayWhenFree(surveyTime+2*recoveryWait, "back"))
 	}
 }
 
@@ -109,7 +109,7 @@ func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 			s.wait(10 * time.Second)
 		case 1:
 			ann = ann.moveTo(backup)
-			bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "on the second phone"))
+			bob.hears(time.Minute, ann.sayWhenFree(surveyTime+recoveryWait, "on the second phone"))
 		case 2:
 			ann.quit()
 			ann.comeBack()
@@ -119,15 +119,15 @@ func TestRestoreReplacesEveryEarlierIDOfItsDevice(t *testing.T) {
 			s.wait(time.Minute)
 		}
 		ann = ann.moveTo(backup)
-		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "on the last phone"))
+		cat.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "on the last phone"))
 		if seed >= 8 {
 			bob = bob.moveTo(bobs)
-			ann.hears(time.Minute, bob.sayWhenFree(canvassTime+2*recoveryWait, "Bob has moved too"))
+			ann.hears(time.Minute, bob.sayWhenFree(surveyTime+2*recoveryWait, "Bob has moved too"))
 		}
 	}
 }
 
-// Calling a departure off raises the turn, as outliving a copy does. But no name on the roll can be a copy of Ann's backup.
+// Calling a departure off raises the turn, as outliving a copy does. But no name on the member list can be a copy of Ann's backup.
 func TestBackupReplacesAnOriginalThatCalledOffALeaveWhoeverWasRestoredBefore(t *testing.T) {
 	t.Parallel()
 	for _, earlier := range []string{"Bob", "Bob, after her backup", "Ann"} {
@@ -151,12 +151,12 @@ func TestBackupReplacesAnOriginalThatCalledOffALeaveWhoeverWasRestoredBefore(t *
 			s.wait(time.Second)
 			ann.kill()
 			ann.restart()
-			cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "back"))
+			cat.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "back"))
 		})
 	}
 }
 
-// Cat never meets Ann under her second ID, and learns of it with the roll of Bob, who leaves.
+// Cat never meets Ann under her second ID, and learns of it with the member list of Bob, who leaves.
 func TestBackupReplacesAnIDThatNobodyPresentHasMet(t *testing.T) {
 	t.Parallel()
 	for _, restores := range []bool{false, true} {
@@ -177,7 +177,7 @@ func TestBackupReplacesAnIDThatNobodyPresentHasMet(t *testing.T) {
 		s.wait(time.Minute)
 		bob.quit()
 		ann = ann.moveTo(backup)
-		cat.hears(time.Minute, ann.sayWhenFree(canvassTime+2*recoveryWait, "back"))
+		cat.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "back"))
 	}
 }
 
@@ -200,7 +200,7 @@ func TestBackupWaitsForACopyThatHasRunBesideItsOriginal(t *testing.T) {
 	s.expect(phone.sendWhenFree(2*time.Minute, "key", "pay 5") == first, "the retry gives the first message")
 }
 
-// Two plain copies start with one ID. A recovery needs the roll of each, and neither leaves in the name of both.
+// Two plain copies start with one ID. A recovery needs the member list of each, and neither leaves in the name of both.
 func TestCopiesThatRunTogetherBecomeTwoMembers(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(8) {
@@ -212,7 +212,7 @@ func TestCopiesThatRunTogetherBecomeTwoMembers(t *testing.T) {
 		clone.restore(ann.backUp())
 		s.wait(time.Minute)
 		bob.restore(bob.archive())
-		bob.sayWhenFree(canvassTime+2*recoveryWait, "back")
+		bob.sayWhenFree(surveyTime+2*recoveryWait, "back")
 		s.allArrive(time.Minute)
 		stays, goes := ann, clone
 		if seed >= 4 {
@@ -235,11 +235,11 @@ func TestManyRestoresMakeNoCrowd(t *testing.T) {
 		ann.restore(backup)
 		s.wait(10 * time.Second)
 	}
-	bob.hears(time.Minute, ann.sayWhenFree(canvassTime+recoveryWait, "back"))
-	s.expect(!bob.channel.Settings().Roll.Crowd && !ann.channel.Settings().Roll.Crowd, "two members are no crowd")
+	bob.hears(time.Minute, ann.sayWhenFree(surveyTime+recoveryWait, "back"))
+	s.expect(!bob.channel.Settings().MemberList.Crowd && !ann.channel.Settings().MemberList.Crowd, "two members are no crowd")
 }
 
-// The backup knows them only from its neighbours' rolls, and they have links enough.
+// The backup knows them only from its neighbours' member lists, and they have links enough.
 func TestBackupReachesTheMembersThatJoinedAfterIt(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(9) {
@@ -252,7 +252,7 @@ func TestBackupReachesTheMembersThatJoinedAfterIt(t *testing.T) {
 			s.wait(time.Second)
 		}
 		s.wait(5 * time.Minute)
-		ann.moveTo(backup).sayWhenFree(3*canvassTime, "back")
+		ann.moveTo(backup).sayWhenFree(3*surveyTime, "back")
 	}
 }
 

@@ -57,7 +57,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	}
 }
 
-// The quota stays full, so the keepers' waivers cannot take effect, and a phone must search for 39 gaps.
+// The quota stays full, so the keepers' skip markers cannot take effect, and a phone must search for 39 gaps.
 func TestSeedWithManyGapsBesideFullKeepers(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()

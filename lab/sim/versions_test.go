@@ -10,7 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/later"
-	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/member/election"
 )
 
 // mixed is a story in which some people run this version, and some a later one.
@@ -30,7 +30,7 @@ func (m *mixed) install(p *person, isLater bool) {
 		return
 	}
 	deeds := m.deeds[p.index]
-	p.config.Addition = &later.Build{Did: func(deed later.Deed, other elect.Route) {
+	p.config.Addition = &later.Build{Did: func(deed later.Deed, other election.Route) {
 		if deeds[deed] == nil {
 			deeds[deed] = map[netip.AddrPort]bool{}
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/judge"
 )

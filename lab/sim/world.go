@@ -55,15 +55,15 @@ type world struct {
 	active []*host
 	steps  atomic.Int64 // that all hosts have taken
 
-	mu      sync.Mutex
-	errands []errand
+	mu          sync.Mutex
+	quorumCalls []quorumCall
 }
 
 // watchKey is the key of a func(steps int64) that a context may hold. It is called after each window.
 type watchKey struct{}
 
-// errand is work that a host leaves for the end of the window.
-type errand struct {
+// quorumCall is work that a host leaves for the end of the window.
+type quorumCall struct {
 	at   mono.Time
 	host int
 	do   func() error
@@ -102,7 +102,7 @@ func (w *world) runUntil(ctx context.Context, end mono.Time) error {
 		}
 		first = min(first, w.runHosts(0, w.firstFast, until))
 		w.now = max(until, min(first, end))
-		if err := cmp.Or(w.runErrands(), ctx.Err()); err != nil {
+		if err := cmp.Or(w.runQuorumCalls(), ctx.Err()); err != nil {
 			return err
 		}
 		if watch != nil {
@@ -118,7 +118,7 @@ func (w *world) runFast(until mono.Time) (mono.Time, error) {
 	first := w.runHosts(w.firstFast, len(w.hosts), mono.LongAgo)
 	for next := first; next < until; next = w.runHosts(w.firstFast, len(w.hosts), mono.LongAgo) {
 		w.runHosts(w.firstFast, len(w.hosts), min(next.Add(plan.ServerDelay), until))
-		if err := w.runErrands(); err != nil {
+		if err := w.runQuorumCalls(); err != nil {
 			return first, err
 		}
 	}
@@ -185,23 +185,23 @@ func (w *world) runHost(h *host, until mono.Time) (steps int) {
 func (w *world) later(h *host, do func() error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.errands = append(w.errands, errand{h.clock, h.index, do})
+	w.quorumCalls = append(w.quorumCalls, quorumCall{h.clock, h.index, do})
 }
 
 // last is later for work that must follow all else that is left for the end of this window.
 func (w *world) last(h *host, do func() error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.errands = append(w.errands, errand{mono.Never, h.index, do})
+	w.quorumCalls = append(w.quorumCalls, quorumCall{mono.Never, h.index, do})
 }
 
-func (w *world) runErrands() error {
-	errands := w.errands
-	w.errands = nil
-	slices.SortStableFunc(errands, func(a, b errand) int {
+func (w *world) runQuorumCalls() error {
+	quorumCalls := w.quorumCalls
+	w.quorumCalls = nil
+	slices.SortStableFunc(quorumCalls, func(a, b quorumCall) int {
 		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.host, b.host))
 	})
-	for _, e := range errands {
+	for _, e := range quorumCalls {
 		if err := e.do(); err != nil {
 			return err
 		}

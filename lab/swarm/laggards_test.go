@@ -39,7 +39,7 @@ func TestAPhoneThatIsBehindAtTheDeadlineIsDescribed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"\nphone 3 has read 20 of ", "\nstatus: {", "\ngaps: [", "\nvisitor: "} {
+	for _, want := range []string{"\nphone 3 has read 20 of ", "\nstatus: {", "\ngaps: [", "\nclient: "} {
 		if !strings.Contains(string(text), want) {
 			t.Errorf("%q is lacking in:\n%s", want, text)
 		}

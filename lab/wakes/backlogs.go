@@ -17,7 +17,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/feed"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // There are BacklogChannels channels with backlogs, of BacklogMessages single messages each.
@@ -62,7 +62,7 @@ func (p *Phones) fill(ctx context.Context, c *channel) (sum uint32, _ error) {
 		for _, k := range p.list.Keepers {
 			for had := false; !had; {
 				answered := false
-				courier.Call(courier.Now(), visit.DepositChainCall(c.link, wire.KeyOf(courier.key), k, chain, func(has bool) { answered, had = true, has }))
+				courier.Call(courier.Now(), rpc.DepositChainCall(c.link, wire.KeyOf(courier.key), k, chain, func(has bool) { answered, had = true, has }))
 				if err := courier.Await(ctx, func() bool { return answered }); err != nil {
 					return 0, err
 				}
@@ -128,7 +128,7 @@ func (r *backlogReader) readNext() {
 		return
 	}
 	link := r.backlogs.channels[r.channel].link
-	call := visit.ReadCall(link, r.public(), r.crowd.list.Keepers[0], new(feed.Request).Append(nil), r, func(_ mono.Time, refusal feed.Refusal) {
+	call := rpc.ReadCall(link, r.public(), r.crowd.list.Keepers[0], new(feed.Request).Append(nil), r, func(_ mono.Time, refusal feed.Refusal) {
 		if r.byHeight = !refusal.Busy && !refusal.Passing && !refusal.Restart; r.byHeight {
 			r.readNext()
 			return
@@ -183,7 +183,7 @@ func (r *backlogReader) fetchPage(from wire.ID) {
 	const pageWhole, pagePart = 0, 1
 	noHavesNoNamesUrgent := []byte{0, 0, 1}
 	fields := slices.Concat(binary.AppendUvarint(wire.AppendID(nil, from), BacklogMessages+1), noHavesNoNamesUrgent)
-	call := visit.FetchCall(r.backlogs.channels[r.channel].link, r.public(), r.crowd.list.Keepers[0], fields, func(answer []byte) {
+	call := rpc.FetchCall(r.backlogs.channels[r.channel].link, r.public(), r.crowd.list.Keepers[0], fields, func(answer []byte) {
 		page := wire.NewReader(answer)
 		kind := page.Byte()
 		if len(answer) == 0 || kind > pagePart {

@@ -9,7 +9,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // crowdAuthors is how many phones of a crowd write. It exceeds a keeper's cache of unpacked keys.
@@ -29,7 +29,7 @@ func (c *Crowd) PrepareSends(rate int, duration time.Duration, keepers int, read
 		authors[i], a.socket.awake[a] = a, true
 		for _, k := range asked {
 			connected.Add(1)
-			call := visit.LookCall(c.channels[0].link, a.public(), k, func(fleet.View, []wire.ID, fleet.Refusal) { connected.Done() })
+			call := rpc.LookCall(c.channels[0].link, a.public(), k, func(fleet.View, []wire.ID, fleet.Refusal) { connected.Done() })
 			call.Early = 0 // so that its address is proved
 			a.Call(a.now(), call)
 		}
@@ -95,7 +95,7 @@ func (m *message) read(seat int) {
 	if busy := c.looking.Swap(true); busy {
 		return
 	}
-	call := visit.LookCall(c.link, a.public(), m.keepers[seat], func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
+	call := rpc.LookCall(c.link, a.public(), m.keepers[seat], func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.looking.Store(false); view != (fleet.View{}) {
@@ -108,7 +108,7 @@ func (m *message) read(seat int) {
 
 func (m *message) deposit(seat int) {
 	a := m.author
-	call := visit.DepositCall(m.channel.link, a.public(), m.keepers[seat], m.bundle, func(view fleet.View, had bool, _ fleet.Refusal) {
+	call := rpc.DepositCall(m.channel.link, a.public(), m.keepers[seat], m.bundle, func(view fleet.View, had bool, _ fleet.Refusal) {
 		if receipted := &m.channel.receipted[seat]; had && receipted.Load() < m.bundle.ID.Height {
 			receipted.Store(m.bundle.ID.Height)
 		}

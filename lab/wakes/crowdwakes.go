@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // wake is one phone's, at the first keeper.
@@ -77,7 +77,7 @@ func (w *wake) prepare(p *Phones) {
 }
 
 func (w *wake) ask(l *look, keeper fleet.Keeper) {
-	l.call = visit.LookCall(l.channel.link, w.public(), keeper, func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
+	l.call = rpc.LookCall(l.channel.link, w.public(), keeper, func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
 		if refusal == fleet.Opening { // the keeper is overloaded
 			l.backoff.retry(w.socket, func() {
 				if w.waiting > 0 {

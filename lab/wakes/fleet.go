@@ -18,7 +18,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -74,7 +74,7 @@ func (f *Fleet) AwaitReady(ctx context.Context, channels int) error {
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		var reports []operator.Report
 		err := f.AsPhone(func() (err error) {
-			reports, err = operator.Ask(ctx, f.operator, f.pass.List.Keepers, seat.StatusRequest())
+			reports, err = operator.Ask(ctx, f.operator, f.pass.List.Keepers, replica.StatusRequest())
 			return err
 		})
 		if err != nil || !slices.ContainsFunc(reports, func(r operator.Report) bool {

@@ -17,7 +17,7 @@ import (
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/dialin"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 const (
@@ -101,8 +101,8 @@ func (f *Fleet) Attach(ctx context.Context, count int) (*Phones, error) {
 }
 
 func (a *author) attach(ctx context.Context, list *fleet.List, ticket fleet.Ticket) (refusal error) {
-	config := visit.Config{Secret: ticket.Secret, Self: wire.KeyOf(a.key), Sessions: a.Endpoint, Touch: func() {}}
-	attacher := visit.Attach(a.Now(), config, list, ticket, nil)
+	config := rpc.Config{Secret: ticket.Secret, Self: wire.KeyOf(a.key), Sessions: a.Endpoint, Touch: func() {}}
+	attacher := rpc.Attach(a.Now(), config, list, ticket, nil)
 	err := a.Await(ctx, func() bool {
 		list, refusal = attacher.Tick(a.Now())
 		return list != nil || refusal != nil
@@ -126,7 +126,7 @@ func (p *Phones) Wake(ctx context.Context) error {
 		c, answers := &p.channels[Pick(len(p.channels))], map[fleet.View]int{}
 		for i, k := range asked {
 			least := c.receipted[i].Load()
-			phone.Call(phone.Now(), visit.LookCall(c.link, wire.KeyOf(phone.key), k, func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
+			phone.Call(phone.Now(), rpc.LookCall(c.link, wire.KeyOf(phone.key), k, func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
 				if answers[view]++; answers[view] == min(len(asked), fleet.Quorum) {
 					waiting--
 				}
@@ -155,7 +155,7 @@ func (p *Phones) awaitService(ctx context.Context, keeper int) error {
 		asked, open := waiting, len(waiting)
 		waiting = nil
 		for _, c := range asked {
-			phone.Call(phone.Now(), visit.LookCall(c.link, wire.KeyOf(phone.key), p.list.Keepers[keeper], func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
+			phone.Call(phone.Now(), rpc.LookCall(c.link, wire.KeyOf(phone.key), p.list.Keepers[keeper], func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
 				if open--; view == (fleet.View{}) {
 					waiting = append(waiting, c)
 				} else if least := c.receipted[keeper].Load(); least > 0 && (len(heads) == 0 || heads[len(heads)-1].Height < least) {
@@ -214,7 +214,7 @@ func (p *Phones) sendIn(ctx context.Context, c *channel) error {
 			if asking[i] || views[i].Agrees(latest) {
 				continue
 			}
-			call := visit.DepositCall(c.link, wire.KeyOf(a.key), p.list.Keepers[i], b, func(view fleet.View, had bool, _ fleet.Refusal) {
+			call := rpc.DepositCall(c.link, wire.KeyOf(a.key), p.list.Keepers[i], b, func(view fleet.View, had bool, _ fleet.Refusal) {
 				if asking[i] = false; had && view != (fleet.View{}) {
 					kept = kept || view != views[i] && slices.Contains(views[:], view)
 					views[i], latest = view, view

@@ -22,7 +22,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/dialin"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 const (
@@ -84,8 +84,8 @@ func (p *phone) await(most time.Duration, done func() bool) {
 
 func (p *phone) attach() *channel {
 	link := invite.New("").Secret.Link()
-	config := visit.Config{Secret: link, Self: wire.KeyOf(p.key), Sessions: p.Endpoint, Touch: func() {}}
-	attacher := visit.Attach(p.Now(), config, p.pass.List, fleet.Ticket{Secret: link, Token: p.pass.Token}, nil)
+	config := rpc.Config{Secret: link, Self: wire.KeyOf(p.key), Sessions: p.Endpoint, Touch: func() {}}
+	attacher := rpc.Attach(p.Now(), config, p.pass.List, fleet.Ticket{Secret: link, Token: p.pass.Token}, nil)
 	p.await(time.Hour, func() bool { return must(attacher.Tick(p.Now())) != nil })
 	return &channel{link, p.write(link, nil)}
 }
@@ -105,14 +105,14 @@ func (p *phone) visit(c *channel, number int, deposits bool) {
 		}
 		var call *session.Call
 		if deposits {
-			call = visit.DepositCall(c.link, wire.KeyOf(p.key), k, b, func(view fleet.View, had bool, _ fleet.Refusal) {
+			call = rpc.DepositCall(c.link, wire.KeyOf(p.key), k, b, func(view fleet.View, had bool, _ fleet.Refusal) {
 				if open--; had {
 					note("deposit", view, b.ID.Height)
 					receipts[view]++
 				}
 			})
 		} else {
-			call = visit.LookCall(c.link, wire.KeyOf(p.key), k, func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
+			call = rpc.LookCall(c.link, wire.KeyOf(p.key), k, func(view fleet.View, heads []wire.ID, _ fleet.Refusal) {
 				open--
 				note("look", view, append([]wire.ID{{}}, heads...)[len(heads)].Height)
 			})

@@ -13,7 +13,7 @@ import (
 	"unicode/utf8"
 
 	"kestrel.example/skein"
-	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/shared/commits"
 )
 
 const (

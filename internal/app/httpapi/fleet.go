@@ -8,14 +8,14 @@ import (
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/app/view"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 func attachFleet(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 	var body struct {
 		Fleet string `json:"fleet"`
 	}
-	return runErrand(w, r, &body, func(ctx context.Context) error { return c.AttachFleet(ctx, body.Fleet) })
+	return runQuorumCall(w, r, &body, func(ctx context.Context) error { return c.AttachFleet(ctx, body.Fleet) })
 }
 
 func subscribe(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
@@ -26,7 +26,7 @@ func subscribe(w http.ResponseWriter, r *http.Request, c *skein.Channel) error {
 		All       bool    `json:"all_devices"`
 		Mentions  bool    `json:"mentions_only"`
 	}
-	return runErrand(w, r, &body, func(ctx context.Context) error {
+	return runQuorumCall(w, r, &body, func(ctx context.Context) error {
 		switch {
 		case body.Endpoint == nil:
 			return fmt.Errorf(`%w: the body must set "endpoint"`, view.ErrBadRequest)
@@ -57,8 +57,8 @@ func (s *server) openPush(w http.ResponseWriter, r *http.Request) error {
 	return reply(w, http.StatusOK, opened)
 }
 
-// runErrand decodes a body, and then gives a call the request's wait.
-func runErrand(w http.ResponseWriter, r *http.Request, body any, call func(context.Context) error) error {
+// runQuorumCall decodes a body, and then gives a call the request's wait.
+func runQuorumCall(w http.ResponseWriter, r *http.Request, body any, call func(context.Context) error) error {
 	if err := decode(w, r, body); err != nil {
 		return err
 	}

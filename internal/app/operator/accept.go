@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // afterMending is for how long the request is still repeated once no keeper is mending. One that has cut its log compares
@@ -23,7 +23,7 @@ const missTime = 8 * time.Second
 func AcceptLoss(ctx context.Context, operator ed25519.PrivateKey, own *fleet.List, wait time.Duration) (*fleet.List, []Report, error) {
 	var mendingAt time.Time
 	for began := time.Now(); ; time.Sleep(askEvery) {
-		list, reports, err := AskAll(ctx, operator, own, seat.AcceptLossRequest())
+		list, reports, err := AskAll(ctx, operator, own, replica.AcceptLossRequest())
 		if slices.ContainsFunc(reports, Report.broken) {
 			mendingAt = time.Now()
 		}

@@ -15,8 +15,8 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/dialin"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/seat"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // patience is how long a keeper has to answer.
@@ -27,12 +27,12 @@ type Report struct {
 	Key  string         `json:"key"`
 	Addr netip.AddrPort `json:"addr"`
 	// Status is nil if it gave none.
-	Status *seat.Status `json:"status"`
+	Status *replica.Status `json:"status"`
 	// List is the one that it goes by. It is set whenever Status is.
 	List *fleet.List `json:"-"`
 }
 
-// Ask sends keepers one of package seat's requests, and returns a report for each, in order.
+// Ask sends keepers one of package replica's requests, and returns a report for each, in order.
 func Ask(ctx context.Context, operator ed25519.PrivateKey, keepers []fleet.Keeper, request []byte) ([]Report, error) {
 	client, err := dialin.Open(operator)
 	if err != nil {
@@ -47,7 +47,7 @@ func Ask(ctx context.Context, operator ed25519.PrivateKey, keepers []fleet.Keepe
 				reports[i].Status = nil
 			}
 		}})
-		visit.FetchList(client.Now(), client, k, func(_ mono.Time, list *fleet.List) { waiting, reports[i].List = waiting-1, list })
+		rpc.FetchList(client.Now(), client, k, func(_ mono.Time, list *fleet.List) { waiting, reports[i].List = waiting-1, list })
 	}
 	patient, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // askEvery is the pause between two looks at a change that is under way.
@@ -37,7 +37,7 @@ func (e *OutdatedError) Error() string {
 // stay must be running, filled and undamaged. No keeper goes while another may be copying from it.
 func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List) error {
 	for began := time.Now(); ; time.Sleep(askEvery) {
-		reports, err := Ask(ctx, operator, next.Keepers, seat.StatusRequest())
+		reports, err := Ask(ctx, operator, next.Keepers, replica.StatusRequest())
 		if err == nil {
 			err = checkChange(present, next, reports)
 		}
@@ -117,7 +117,7 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 	gone := slices.DeleteFunc(slices.Clone(present.Keepers), func(k fleet.Keeper) bool { return next.Index(k.Key) >= 0 })
 	movedAt := time.Now()
 	for round := 0; ; round, gone = round+1, nil {
-		reports, err := Ask(ctx, operator, slices.Concat(next.Keepers, gone), seat.PublishRequest(next))
+		reports, err := Ask(ctx, operator, slices.Concat(next.Keepers, gone), replica.PublishRequest(next))
 		if err != nil {
 			return err
 		}
@@ -173,7 +173,7 @@ func unsettled(present, next *fleet.List, reports []Report) string {
 }
 
 // Describe sums up a keeper's status, which may be nil, in a few words.
-func Describe(s *seat.Status) string {
+func Describe(s *replica.Status) string {
 	switch {
 	case s == nil:
 		return "silent"

@@ -11,7 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // site is a keeper's folder and socket.
@@ -48,12 +48,12 @@ func TestKeptMessageOutlastsTheReplacementOfEveryKeeper(t *testing.T) {
 
 	list := first
 	for i, old := range keepers {
-		heir, next := newSite(t), list.Next()
-		Check(errors.Join(next.Replace(sites[i].Key, heir.Keeper), next.Sign(key), old.Close()))
+		successor, next := newSite(t), list.Next()
+		Check(errors.Join(next.Replace(sites[i].Key, successor.Keeper), next.Sign(key), old.Close()))
 		if i == 0 && !errors.Is(CheckChange(ctx, key, list, next), ErrRisky) {
 			t.Error("seats may go to a keeper that is not running")
 		}
-		heir.start(t, list)
+		successor.start(t, list)
 		Eventually(t, "the change to be safe", func() bool { return CheckChange(ctx, key, list, next) == nil })
 		Check(Publish(ctx, key, list, next, func(string) {}))
 		list = next
@@ -151,12 +151,12 @@ func TestAKeeperCanMoveWhileTheOthersAreSilent(t *testing.T) {
 
 func TestAnOldFolderAsksThePresentKeepers(t *testing.T) {
 	t.Parallel()
-	f, heir := startFleet(t), newSite(t)
-	heir.start(t, f.list)
-	next := f.next(func(l *fleet.List) { Check(l.Replace(l.Keepers[2].Key, heir.Keeper)) })
+	f, successor := startFleet(t), newSite(t)
+	successor.start(t, f.list)
+	next := f.next(func(l *fleet.List) { Check(l.Replace(l.Keepers[2].Key, successor.Keeper)) })
 	Check(Publish(Context(t), f.key, f.list, next, func(string) {}))
-	_, reports, err := AskAll(Context(t), f.key, f.list, seat.AcceptLossRequest())
-	if err != nil || reports[2].Addr != heir.Addr || !reports[2].answered() {
+	_, reports, err := AskAll(Context(t), f.key, f.list, replica.AcceptLossRequest())
+	if err != nil || reports[2].Addr != successor.Addr || !reports[2].answered() {
 		t.Errorf("%+v, %v", reports, err)
 	}
 }
@@ -168,7 +168,7 @@ func TestAChangeWaitsForTheSeatsOfAnEarlierOne(t *testing.T) {
 	Check(Publish(Context(t), f.key, f.list, next, func(string) {}))
 	reports := make([]Report, 3)
 	for i := range reports {
-		reports[i] = Report{Status: &seat.Status{List: next.Number, Unfilled: i % 2, Filling: i % 2}, List: next}
+		reports[i] = Report{Status: &replica.Status{List: next.Number, Unfilled: i % 2, Filling: i % 2}, List: next}
 	}
 	if unsettled(f.list, next, reports) == "" {
 		t.Error("it is in effect while a seat is unfilled")
@@ -181,7 +181,7 @@ func TestAMoveThatTheSiblingsCannotFollowIsNotInEffect(t *testing.T) {
 	next.Keepers[1].Addr = newSite(t).Addr
 	reports := make([]Report, 3)
 	for i := range reports {
-		reports[i] = Report{Status: &seat.Status{List: next.Number, Waiting: i % 2}, List: next}
+		reports[i] = Report{Status: &replica.Status{List: next.Number, Waiting: i % 2}, List: next}
 	}
 	if unsettled(present, next, reports) == "" {
 		t.Error("it is in effect while the moved keeper waits")
@@ -192,13 +192,13 @@ func TestALossIsAcceptedOnlyByAllKeepersThatRun(t *testing.T) {
 	list := fleet.Found([]fleet.Keeper{{Key: wire.Key{1}}, {Key: wire.Key{2}}, {Key: wire.Key{3}}})
 	third := list.Keepers[2].Key.String()
 	for name, c := range map[string]struct {
-		statuses [3]*seat.Status
+		statuses [3]*replica.Status
 		accepted bool
 	}{
 		"nobody answers":       {},
-		"one is still stuck":   {statuses: [3]*seat.Status{{}, {}, {Stuck: 1}}},
-		"one has not heard it": {statuses: [3]*seat.Status{{}, {}, nil}},
-		"one is down":          {[3]*seat.Status{{Silent: []string{third}}, {}, nil}, true},
+		"one is still stuck":   {statuses: [3]*replica.Status{{}, {}, {Stuck: 1}}},
+		"one has not heard it": {statuses: [3]*replica.Status{{}, {}, nil}},
+		"one is down":          {[3]*replica.Status{{Silent: []string{third}}, {}, nil}, true},
 	} {
 		var reports []Report
 		for i, k := range list.Keepers {
@@ -212,11 +212,11 @@ func TestALossIsAcceptedOnlyByAllKeepersThatRun(t *testing.T) {
 
 func TestAChangeFailsWhileItsSeatsStayStuck(t *testing.T) {
 	t.Parallel()
-	f, heirs := startFleet(t), []site{newSite(t), newSite(t)}
+	f, successors := startFleet(t), []site{newSite(t), newSite(t)}
 	next := f.next(func(l *fleet.List) {
-		for i, heir := range heirs {
-			Check(l.Replace(l.Keepers[i].Key, heir.Keeper))
-			heir.start(t, f.list)
+		for i, successor := range successors {
+			Check(l.Replace(l.Keepers[i].Key, successor.Keeper))
+			successor.start(t, f.list)
 		}
 	})
 	if err := Publish(Context(t), f.key, f.list, next, func(string) {}); err == nil || errors.Is(err, context.DeadlineExceeded) {

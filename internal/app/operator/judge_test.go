@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // onPaper returns a fleet of four that does not run.
@@ -27,7 +27,7 @@ func onPaper() running {
 func sound(list *fleet.List) (reports []Report) {
 	for i, k := range list.Keepers {
 		seats := list.Load()[i]
-		reports = append(reports, Report{k.Key.String(), k.Addr, &seat.Status{List: list.Number, Seats: seats, Ready: seats}, list})
+		reports = append(reports, Report{k.Key.String(), k.Addr, &replica.Status{List: list.Number, Seats: seats, Ready: seats}, list})
 	}
 	return reports
 }
@@ -49,10 +49,10 @@ func TestNoSeatMovesWhileAKeeperThatStaysLacksSomething(t *testing.T) {
 	f := onPaper()
 	next := f.next(func(l *fleet.List) { Check(l.Drain(l.Keepers[0].Key)) })
 	Check(checkChange(f.list, next, sound(f.list)))
-	for name, spoil := range map[string]func(*seat.Status){
-		"damaged": func(s *seat.Status) { s.Broken = 1 },
-		"copying": func(s *seat.Status) { s.Filling = 1 },
-		"stuck":   func(s *seat.Status) { s.Stuck = 1 },
+	for name, spoil := range map[string]func(*replica.Status){
+		"damaged": func(s *replica.Status) { s.Broken = 1 },
+		"copying": func(s *replica.Status) { s.Filling = 1 },
+		"stuck":   func(s *replica.Status) { s.Stuck = 1 },
 	} {
 		reports := sound(f.list)
 		if spoil(reports[1].Status); !errors.Is(checkChange(f.list, next, reports), ErrRisky) {
@@ -62,9 +62,9 @@ func TestNoSeatMovesWhileAKeeperThatStaysLacksSomething(t *testing.T) {
 }
 
 func TestAnAcceptLossThatLeavesAWaitHasFailed(t *testing.T) {
-	for name, spoil := range map[string]func(*seat.Status){
-		"waits":                       func(s *seat.Status) { s.Waiting = 1 },
-		"copies, and has missed none": func(s *seat.Status) { s.Filling, s.Silent = 1, nil },
+	for name, spoil := range map[string]func(*replica.Status){
+		"waits":                       func(s *replica.Status) { s.Waiting = 1 },
+		"copies, and has missed none": func(s *replica.Status) { s.Filling, s.Silent = 1, nil },
 	} {
 		reports := sound(onPaper().list)
 		for _, r := range reports {

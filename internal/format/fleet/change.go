@@ -95,16 +95,16 @@ func (l *List) Drain(key wire.Key) error {
 		if seat < 0 {
 			continue
 		}
-		load, heir := l.Load(), -1
+		load, successor := l.Load(), -1
 		for i := range l.Keepers {
-			if load[i] > 0 && l.SeatOf(shard, i) < 0 && (heir < 0 || cmp.Or(l.housemates(shard, seat, i)-l.housemates(shard, seat, heir), load[i]-load[heir]) < 0) {
-				heir = i
+			if load[i] > 0 && l.SeatOf(shard, i) < 0 && (successor < 0 || cmp.Or(l.housemates(shard, seat, i)-l.housemates(shard, seat, successor), load[i]-load[successor]) < 0) {
+				successor = i
 			}
 		}
-		if heir < 0 {
+		if successor < 0 {
 			return fmt.Errorf("%w: fewer than %d keepers would have seats; add one first", ErrInvalid, Seats)
 		}
-		l.Shards[shard][seat] = Seat{heir, l.Number}
+		l.Shards[shard][seat] = Seat{successor, l.Number}
 	}
 	return nil
 }

@@ -89,9 +89,9 @@ func ReadTally(r *wire.Reader) Tally {
 type ScopeKind uint8
 
 const (
-	// ScopePapers is a key's papers.
-	ScopePapers = ScopeKind(record.Tiers) + iota
-	// ScopeRedactions is the Redacts that name a post, with their signers' papers.
+	// ScopeCredentials is a key's credentials.
+	ScopeCredentials = ScopeKind(record.Tiers) + iota
+	// ScopeRedactions is the Redacts that name a post, with their signers' credentials.
 	ScopeRedactions
 )
 
@@ -115,7 +115,7 @@ type AskRange struct {
 // Append appends the frame.
 func (a AskRange) Append(b []byte) []byte {
 	body := append(binary.AppendUvarint(append(binary.AppendUvarint(nil, a.Tag), byte(a.Depth)), a.Prefix), byte(a.Scope.Kind))
-	if a.Scope.Kind >= ScopePapers {
+	if a.Scope.Kind >= ScopeCredentials {
 		body = append(body, a.Scope.About[:]...)
 	}
 	return AppendSized(b, KindAskRange, body)
@@ -124,7 +124,7 @@ func (a AskRange) Append(b []byte) []byte {
 // ReadAskRange reads the frame's body.
 func ReadAskRange(r *wire.Reader) AskRange {
 	a := AskRange{r.Uvarint(), r.Count(MaxDepth), r.Uvarint(), Scope{Kind: ScopeKind(r.Count(int(ScopeRedactions)))}}
-	if a.Scope.Kind >= ScopePapers {
+	if a.Scope.Kind >= ScopeCredentials {
 		r.Fill(a.Scope.About[:])
 	}
 	return a

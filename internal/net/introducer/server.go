@@ -12,7 +12,7 @@
 //	0x1a relay      member ID[8] | a packet for that member
 //	0x1b relayed    a packet
 //	0x20 withdraw   the last registration's nonce[8] | flags[1] | member ID[8]
-//	0x25 muster     asked: nonce[8] | member ID[8]; answered: nonce[8] | contacts of stayers | contacts of others
+//	0x25 peer list  asked: nonce[8] | member ID[8]; answered: nonce[8] | contacts of stayers | contacts of others
 //	0x26 hail       nothing: send a keep-alive
 package introducer
 
@@ -128,8 +128,8 @@ func (s *Server) Receive(now mono.Time, from netip.AddrPort, data []byte) {
 		if sender := s.hear(now, from); len(data) > link.RelayHeader {
 			s.relay(now, sender, link.MemberID(binary.BigEndian.Uint64(data[1:])), data[link.RelayHeader:])
 		}
-	case KindMuster:
-		s.muster(now, from, data)
+	case KindPeerList:
+		s.peerList(now, from, data)
 	case link.KindBatch:
 		s.registerAll(now, from, data)
 	default:

@@ -12,7 +12,7 @@ const (
 	DatedCuts Features = 1 << 0
 	// OwedGaps is for a node that passes on news of messages that are parked behind a given-up one.
 	OwedGaps Features = 1 << 3
-	// Ceilings is for a leaver that compares its whole disk budget with its heir's.
+	// Ceilings is for a leaver that compares its whole disk budget with its successor's.
 	Ceilings Features = 1 << 4
 	// Sweeps is for a node that passes on and answers a question to all connected members.
 	Sweeps Features = 1 << 5

@@ -60,7 +60,7 @@ func (g *Group) call(id link.MemberID) {
 func (g *Group) receiveCall(now mono.Time, payload []byte) {
 	r := wire.NewReader(payload)
 	c := link.ReadContact(&r)
-	if r.Err() != nil || !g.ration(now) {
+	if r.Err() != nil || !g.rateLimit(now) {
 		return
 	}
 	if p := g.linkTo(c.ID); p != nil && !p.Relayed {

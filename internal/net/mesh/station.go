@@ -249,8 +249,8 @@ func (n *Node) receiveFromIntroducer(now mono.Time, from netip.AddrPort, packet 
 		})
 	case kind == introducer.KindHail && s != nil:
 		n.emit(route{addr: from}, append(n.begin(route{}, 0), byte(link.KindKeepAlive)))
-	case kind == introducer.KindMuster:
-		n.receiveMuster(now, packet)
+	case kind == introducer.KindPeerList:
+		n.receivePeerList(now, packet)
 	case kind == link.KindWithdraw:
 		n.receiveDeleted(packet)
 	case kind == link.KindChallenge || kind == link.KindRoster:

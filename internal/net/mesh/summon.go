@@ -93,7 +93,7 @@ func (g *Group) tickSummons(now mono.Time) {
 	if !s.on {
 		return
 	}
-	if g.tickMusters(now); !g.due(now, s.dueAt) {
+	if g.tickPeerLists(now); !g.due(now, s.dueAt) {
 		return
 	}
 	addrs := g.summonable()

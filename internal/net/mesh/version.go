@@ -51,7 +51,7 @@ func (g *Group) dialect() link.Dialect {
 // refuse answers a hello with no version in common, so that its sender can list this member too.
 // Version 1 would take the answer for a link.
 func (g *Group) refuse(now mono.Time, from route, hello *link.Hello) {
-	if hello.Dialect.Highest == 1 || !g.ration(now) {
+	if hello.Dialect.Highest == 1 || !g.rateLimit(now) {
 		return
 	}
 	if welcome, ok := hello.Refuse(link.Greeting{Dialect: g.dialect(), Key: g.node.key, Link: 1, To: from.addr}); ok {

@@ -299,7 +299,7 @@ func (g *Group) takes(now mono.Time, w *walk, alternative bool) bool {
 // opens its own NAT to the other's. The word goes both back along the walk, which needs no
 // introducer, and as a call, which is far likelier to arrive when loss comes in outages.
 func (g *Group) accept(now mono.Time, w *walk, from *Peer) {
-	if !g.ration(now) {
+	if !g.rateLimit(now) {
 		return
 	}
 	from.walks.Spend(now, walkLimit, dialCost)
@@ -325,7 +325,7 @@ func (g *Group) receiveFound(now mono.Time, from *Peer, r *wire.Reader) {
 	case r.Err() != nil || from.repeated(^nonce, path.hops()) || !from.walks.Take(now, walkLimit, 1):
 	case path.hops() > 0:
 		g.stepBack(now, nonce, found, path)
-	case found.ID != g.id && !g.knows(found.ID) && g.ration(now):
+	case found.ID != g.id && !g.knows(found.ID) && g.rateLimit(now):
 		from.walks.Spend(now, walkLimit, dialCost)
 		g.dial(now, found, intent{rounds: helloRounds})
 	}

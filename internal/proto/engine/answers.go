@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/answers"
-	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/member/answers"
+	"kestrel.example/skein/internal/proto/member/history"
 )
 
 // ErrAsking is the ErrBusy of a member that asks its neighbours about a message to be answered. The caller repeats Send,
@@ -54,7 +54,7 @@ func (c *Channel) checkPushed() error {
 	if !c.Awake() {
 		return fmt.Errorf("%w: the log lacks message %v, which came in a push: wake and sync first", ErrBusy, pushed[0])
 	}
-	if c.watchGaps(); c.visitor != nil && c.visitor.Current() { // the keepers no longer have it
+	if c.watchGaps(); c.client != nil && c.client.Current() { // the keepers no longer have it
 		c.stay()
 	}
 	return fmt.Errorf("%w: %v came in a push", ErrAsking, pushed[0])
@@ -63,7 +63,7 @@ func (c *Channel) checkPushed() error {
 // checkAnswers returns an error unless the member has had the messages with these IDs.
 func (c *Channel) checkAnswers(ids []wire.ID) error {
 	m := answers.Member{Store: c.store, Graph: c.graph, Outbox: c.outbox, History: c.history, Bypassed: c.settings.Bypassed, Synced: c.synced != 0}
-	m.OnlyVisits = c.visitor != nil && c.visitor.Current() && (c.onVisit || !m.Synced)
+	m.OnlyVisits = c.client != nil && c.client.Current() && (c.onVisit || !m.Synced)
 	switch verdict, id := m.Check(c.now(), slices.DeleteFunc(slices.Clone(ids), c.seen.Shown)); verdict {
 	case answers.Had:
 		return nil
@@ -86,7 +86,7 @@ func (c *Channel) unsyncedAnswer(id wire.ID) error {
 	switch {
 	case !c.Awake():
 		return fmt.Errorf("%w: only neighbours can tell whether it has had %v: wake and sync first", ErrBusy, id)
-	case len(c.peers()) == 0 && len(c.roll.Absent()) == 0 && !c.roll.IsCrowd():
+	case len(c.peers()) == 0 && len(c.memberList.Absent()) == 0 && !c.memberList.IsCrowd():
 		return fmt.Errorf("%w: %v", ErrForgottenAnswer, id)
 	}
 	return ErrAsking

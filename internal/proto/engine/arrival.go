@@ -6,10 +6,10 @@ import (
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/branch"
-	"kestrel.example/skein/internal/proto/causal"
-	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/progress"
+	"kestrel.example/skein/internal/proto/member/branch"
+	"kestrel.example/skein/internal/proto/member/causal"
+	"kestrel.example/skein/internal/proto/member/fetch"
+	"kestrel.example/skein/internal/proto/member/progress"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -97,15 +97,15 @@ func (c *Channel) admits(a fetch.Arrival) bool {
 // precedesStart takes a former head that a member from now has fetched, if that is part of the history which it skips.
 // The fetch has shown that it can be cited, and the app must not get it.
 func (c *Channel) precedesStart(b *wire.Bundle) bool {
-	if !c.settings.FromNow || b.ID.Height >= c.store.Waived().Start {
+	if !c.settings.FromNow || b.ID.Height >= c.store.SkipState().Start {
 		return false
 	}
 	ids := slices.DeleteFunc(append([]wire.ID{b.ID}, b.Contents.Messages...), func(id wire.ID) bool { return !c.recovery.IsFormerHead(id) || c.store.Has(id) })
 	if len(ids) == 0 || len(b.Messages) > 0 && !c.store.InSkipped(b) {
 		return false
 	}
-	if !c.store.Waiving() {
-		c.store.Waive(store.Waiver{Before: ids})
+	if !c.store.Skipping() {
+		c.store.AddSkipMarker(store.SkipMarker{Before: ids})
 	}
 	c.planUpkeep(statusEvery)
 	return true
@@ -120,7 +120,7 @@ func (c *Channel) arrivedOld(a *fetch.Arrival) {
 		}
 		return
 	}
-	if c.horizon.KeepRefetched(a.Bundle); !a.History {
+	if c.watermark.KeepRefetched(a.Bundle); !a.History {
 		c.history.AnnounceRefetched(c.now(), a.Bundle.ID, c.server.Obtained(c.now(), a.Bundle, a.Holders), c.node.rand)
 	}
 	c.retryLaterIf(c.graph.Add(a.Bundle, causal.Origin{Source: causal.Source(a.From.Slot), At: c.now()}))

@@ -59,7 +59,7 @@ func (n *Node) Snapshot() (*Snapshot, error) {
 		}
 		c.disk.unread = s.AddChannel(c.ID(), images)
 		errs = append(errs, err, c.disk.unread)
-		c.roll.NoteCopy(c.now())
+		c.memberList.NoteCopy(c.now())
 	}
 	if err := cmp.Or(append(errs, n.folder.AddTo(s.Copy))...); err != nil {
 		s.Release()

@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // This file has what a keeper's engine does for the fronts, which serve its phones from other goroutines.
@@ -17,7 +17,7 @@ import (
 func (n *Node) PrivateKey() ed25519.PrivateKey { return n.key }
 
 // Board returns the keeper's answers to looks. It is up to date whenever [Node.BeginCommit] has returned.
-func (n *Node) Board() *visit.Board { return &n.board }
+func (n *Node) Board() *rpc.Board { return &n.board }
 
 // postAnswers brings the board up to date with all that has changed.
 func (n *Node) postAnswers() {
@@ -33,8 +33,8 @@ func (n *Node) postAnswers() {
 // wallOfInput returns the time on the wall clock, leaving out any sleep of the machine that NoticeSleep has yet to see.
 func (n *Node) wallOfInput() time.Time { return n.started.Add(n.now.Sub(0)) }
 
-// handleVisitor does for the engine's own endpoint what a front does. In the simulator that endpoint has all the visitors.
-func (n *Node) handleVisitor(now mono.Time, request session.Request) {
+// handleClient does for the engine's own endpoint what a front does. In the simulator that endpoint has all the clients.
+func (n *Node) handleClient(now mono.Time, request session.Request) {
 	n.postAnswers()
 	note, answered := n.board.Answer(now, n.wallOfInput(), request)
 	if n.config.OnCall != nil {
@@ -43,7 +43,7 @@ func (n *Node) handleVisitor(now mono.Time, request session.Request) {
 	if !answered {
 		postponed := n.config.Sheds != nil && n.config.Sheds(request.Body) && n.board.Postpone(request)
 		if !postponed {
-			n.reception.Handle(now, request)
+			n.router.Handle(now, request)
 		}
 		return
 	}
@@ -56,16 +56,16 @@ func (n *Node) handleVisitor(now mono.Time, request session.Request) {
 }
 
 // ServeFronts takes what a keeper's fronts have for the engine besides packets. Unsent is the bytes that wait in their sessions.
-func (n *Node) ServeFronts(now mono.Time, notes []visit.LookNote, requests []session.Request, deposits []*visit.Precheck, callsBack []func(mono.Time), unsent int) {
-	n.now, n.reception.UnsentElsewhere = now, unsent
+func (n *Node) ServeFronts(now mono.Time, notes []rpc.LookNote, requests []session.Request, deposits []*rpc.Precheck, callsBack []func(mono.Time), unsent int) {
+	n.now, n.router.UnsentElsewhere = now, unsent
 	for _, note := range notes {
 		note.Deliver()
 	}
 	for _, request := range requests {
-		n.reception.Handle(now, request)
+		n.router.Handle(now, request)
 	}
 	for _, deposit := range deposits {
-		deposit.Serve(now, n.reception)
+		deposit.Serve(now, n.router)
 	}
 	for _, call := range callsBack {
 		call(now)
@@ -73,11 +73,11 @@ func (n *Node) ServeFronts(now mono.Time, notes []visit.LookNote, requests []ses
 	n.settle()
 }
 
-// AuditBoard is for tests. It returns an error if the board would give a visitor an answer that the channel's desk would not.
-func (n *Node) AuditBoard(visitor wire.Key) (err error) {
+// AuditBoard is for tests. It returns an error if the board would give a client an answer that the channel's handler would not.
+func (n *Node) AuditBoard(client wire.Key) (err error) {
 	n.postAnswers()
 	for _, c := range n.channels {
-		err = errors.Join(err, c.hosted.AuditBoard(n.now, n.wallOfInput(), visitor))
+		err = errors.Join(err, c.hosted.AuditBoard(n.now, n.wallOfInput(), client))
 	}
 	return err
 }

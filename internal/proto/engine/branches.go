@@ -9,11 +9,11 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/branch"
-	"kestrel.example/skein/internal/proto/causal"
-	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/fetch"
-	"kestrel.example/skein/internal/proto/progress"
+	"kestrel.example/skein/internal/proto/member/branch"
+	"kestrel.example/skein/internal/proto/member/causal"
+	"kestrel.example/skein/internal/proto/member/election"
+	"kestrel.example/skein/internal/proto/member/fetch"
+	"kestrel.example/skein/internal/proto/member/progress"
 )
 
 func (c *Channel) convoys() convoy.Codec {
@@ -91,14 +91,14 @@ func (c *Channel) holdsShortBranch() bool {
 }
 
 // pollAuthor notes whether an author holds what the carrier keeps parked, and delivers that once nearly all do.
-func (c *Channel) pollAuthor(author elect.Route, holds bool) {
+func (c *Channel) pollAuthor(author election.Route, holds bool) {
 	if c.merge.Poll(c.now(), author, holds) && c.graph.Oldest() != mono.Never {
 		c.releaseLate(c.now())
 	}
 }
 
 // seekBranch has a carrier that can fetch nothing of what authors cite link to one of them, and compare logs with it.
-func (c *Channel) seekBranch(author elect.Route, dep wire.ID) {
+func (c *Channel) seekBranch(author election.Route, dep wire.ID) {
 	now, g := c.now(), &c.guide
 	if !c.inCrowd() || c.graph.Oldest() != mono.Never || c.fetcher.Behind() >= farBehind/4 {
 		return

@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/proto/budget"
+	"kestrel.example/skein/internal/proto/member/budget"
 	"kestrel.example/skein/internal/store/disk"
 )
 

@@ -7,11 +7,11 @@ import "kestrel.example/skein/internal/format/record"
 // RecordsCompared reports whether the member has compared its records since that call: with two keepers', or with all its
 // neighbours' if the channel had no keepers.
 func (c *Channel) RecordsCompared(t Ticket) bool {
-	if t.AskedKeepers() && c.visitor != nil {
-		return c.visitor.RecordsCompared(t.keepers)
+	if t.AskedKeepers() && c.client != nil {
+		return c.client.RecordsCompared(t.keepers)
 	}
-	return c.owned.Papers().Synced(record.OfJoins)
+	return c.owned.RecordSync().Synced(record.OfJoins)
 }
 
 // RecordsComparedWithOne reports whether the member has the records of at least one neighbour.
-func (c *Channel) RecordsComparedWithOne() bool { return c.owned.Papers().HeardSinceAsk() }
+func (c *Channel) RecordsComparedWithOne() bool { return c.owned.RecordSync().HeardSinceAsk() }

@@ -11,10 +11,10 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
-	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/pace"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/acl/policy"
+	"kestrel.example/skein/internal/proto/feed/push"
+	"kestrel.example/skein/internal/proto/member/election"
+	"kestrel.example/skein/internal/proto/shared/pace"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
@@ -76,7 +76,7 @@ type Config struct {
 	Offload func(offload.Job)
 	// Gateway, if set, takes a keeper's pushes.
 	Gateway push.Gateway
-	// AuditLooks, if set, is told of each look that a keeper's board has answered otherwise than the desk would. It is for tests, and doubles the cost of a look.
+	// AuditLooks, if set, is told of each look that a keeper's board has answered otherwise than the handler would. It is for tests, and doubles the cost of a look.
 	AuditLooks func(error)
 	// OnCall, if set, is told of each call that a keeper's own endpoint takes, and whether the board has answered it. The simulator charges for them.
 	OnCall func(byBoard bool)
@@ -105,17 +105,17 @@ type Addition interface {
 	// Extensions returns those of a new message, whose payload leaves room for them.
 	Extensions(payload []byte) wire.Extensions
 	// Packet is told of each packet before its frames are handled.
-	Packet(now mono.Time, from elect.Route, out pace.Sender)
+	Packet(now mono.Time, from election.Route, out pace.Sender)
 	// Frame gets the frames that would otherwise be skipped.
-	Frame(from elect.Route, kind frame.Kind, body []byte)
+	Frame(from election.Route, kind frame.Kind, body []byte)
 }
 
 type noAddition struct{}
 
-func (noAddition) Features() link.Features                    { return 0 }
-func (noAddition) Extensions([]byte) wire.Extensions          { return nil }
-func (noAddition) Packet(mono.Time, elect.Route, pace.Sender) {}
-func (noAddition) Frame(elect.Route, frame.Kind, []byte)      {}
+func (noAddition) Features() link.Features                       { return 0 }
+func (noAddition) Extensions([]byte) wire.Extensions             { return nil }
+func (noAddition) Packet(mono.Time, election.Route, pace.Sender) {}
+func (noAddition) Frame(election.Route, frame.Kind, []byte)      {}
 
 func (n *Node) addition() Addition {
 	if n.config.Addition == nil {

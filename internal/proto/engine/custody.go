@@ -5,27 +5,27 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/history"
-	"kestrel.example/skein/internal/proto/holdings"
-	"kestrel.example/skein/internal/proto/horizon"
-	"kestrel.example/skein/internal/proto/mend"
-	"kestrel.example/skein/internal/proto/outbox"
-	"kestrel.example/skein/internal/proto/reconcile"
-	"kestrel.example/skein/internal/proto/roll"
+	"kestrel.example/skein/internal/proto/member/history"
+	"kestrel.example/skein/internal/proto/member/holdings"
+	"kestrel.example/skein/internal/proto/member/logrepair"
+	"kestrel.example/skein/internal/proto/member/membership"
+	"kestrel.example/skein/internal/proto/member/outbox"
+	"kestrel.example/skein/internal/proto/member/reconcile"
+	"kestrel.example/skein/internal/proto/member/watermark"
 	"kestrel.example/skein/internal/store"
 )
 
 // custody is the parts that decide what a member must keep, what it may give up, and whether it is up to date.
 type custody struct {
-	outbox  *outbox.Outbox
-	roll    *roll.Keeper
-	syncer  *reconcile.Syncer
-	history *history.History
+	outbox     *outbox.Outbox
+	memberList *membership.Tracker
+	syncer     *reconcile.Syncer
+	history    *history.History
 
-	held    *holdings.Holdings
-	mender  *mend.Mender
-	horizon *horizon.Horizon
-	doubts  *horizon.Doubts
+	held      *holdings.Holdings
+	mender    *logrepair.Mender
+	watermark *watermark.Watermark
+	doubts    *watermark.Doubts
 	returning
 	trimming   trimming
 	confirming confirming
@@ -44,21 +44,21 @@ type custody struct {
 func (c *Channel) openCustody() {
 	c.outbox = outbox.New(c.queue, c.log(), c.settings.Mark)
 	c.held = holdings.New(c.store, c.graph, c.outbox, &c.settings)
-	c.mender = mend.New(mend.Config{Store: c.store, Graph: c.graph, Outbox: c.outbox, Held: c.held, Settings: &c.settings, Member: (*services)(c)})
+	c.mender = logrepair.New(logrepair.Config{Store: c.store, Graph: c.graph, Outbox: c.outbox, Held: c.held, Settings: &c.settings, Member: (*services)(c)})
 	c.outbox.Resume(c.settings.Held)
 	c.openReturning()
 	c.syncer = reconcile.NewSyncer(c.queue, (*member)(c), c.node.rand)
 	c.syncer.Server = c.node.config.Server
-	c.history = history.New(c.queue, (*historian)(c))
+	c.history = history.New(c.queue, (*historyHost)(c))
 	c.history.Resume(c.settings.Waits)
-	c.horizon = horizon.New(c.store, c.graph, c.held, &c.settings, c.history, func() int64 { l, _ := (*enrolled)(c).Limits(); return l.Bytes })
-	c.graph.Recalls = c.horizon.Recalls
-	c.doubts = horizon.NewDoubts(c.queue, (*services)(c), c.store, &c.settings)
+	c.watermark = watermark.New(c.store, c.graph, c.held, &c.settings, c.history, func() int64 { l, _ := (*membershipHost)(c).Limits(); return l.Bytes })
+	c.graph.Recalls = c.watermark.Recalls
+	c.doubts = watermark.NewDoubts(c.queue, (*services)(c), c.store, &c.settings)
 	c.newcomer = c.settings.Joining && c.settings.Invited
 }
 
 func (c *Channel) custodyDeadline() mono.Time {
-	return min(c.outbox.Deadline(), c.returned.Deadline(), c.roll.Deadline(), c.syncer.Deadline(), c.history.Deadline())
+	return min(c.outbox.Deadline(), c.returned.Deadline(), c.memberList.Deadline(), c.syncer.Deadline(), c.history.Deadline())
 }
 
 func (c *Channel) tickCustody() {
@@ -73,15 +73,15 @@ func (c *Channel) tickCustody() {
 		for _, id := range done.Pins {
 			c.unpin(id)
 		}
-		c.roll.Changed(now)
+		c.memberList.Changed(now)
 		c.needLinks()
 	}
 	c.tickReturns()
 	if c.group.CutOff() {
-		c.roll.RecallSoon(now)
+		c.memberList.RecallSoon(now)
 	}
-	if c.roll.Deadline() <= now {
-		c.roll.Tick(now)
+	if c.memberList.Deadline() <= now {
+		c.memberList.Tick(now)
 		c.needLinks()
 	}
 	c.tickSync()
@@ -97,12 +97,12 @@ func (c *Channel) committedCustody(count int) {
 	for _, b := range c.outbox.Saved(count) {
 		c.seen.Saved(b)
 		c.release(b)
-		c.guest.Saved(b.ID)
+		c.fleetClient.Saved(b.ID)
 		c.emit(Event{Kind: Saved, ID: b.ID})
 	}
 	c.seen.Committed()
 	c.returns.Review(c.now())
-	c.applyWaivers()
+	c.applySkipMarkers()
 	c.settled()
 	if c.limited() {
 		c.trim()
@@ -114,7 +114,7 @@ func (c *Channel) committedCustody(count int) {
 // settled tells the parts that more IDs are in the log on disk, or given up.
 func (c *Channel) settled() {
 	c.outbox.Committed(c.now(), c.peers())
-	c.roll.Changed(c.now())
+	c.memberList.Changed(c.now())
 	c.syncer.Changed(c.now())
 	c.history.Changed()
 	c.committedVisiting()
@@ -138,9 +138,9 @@ func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 			c.outbox.Receipt(now, from, f)
 			c.returned.Receipt(now, from, f)
 		}
-	case frame.KindRoll, frame.KindBequest, frame.KindAccepted:
-		c.roll.Receive(now, kind, from, r)
-		c.outbox.RollHeard(now)
+	case frame.KindMemberList, frame.KindSuccessorQuery, frame.KindAccepted:
+		c.memberList.Receive(now, kind, from, r)
+		c.outbox.MemberListHeard(now)
 		c.syncer.Reconsider(now)
 	default:
 		if !c.history.Receive(now, kind, from, r) {
@@ -154,8 +154,8 @@ func (c *Channel) receiveCustody(kind frame.Kind, from *mesh.Peer, r *wire.Reade
 // answersWithoutFetching reports whether a query is answered at once, even if the answer is that the member has skipped its ID.
 // A gap that is still wanted is fetched first, and so is a message that only a look can show to be delivered.
 func (c *Channel) answersWithoutFetching(q frame.Query) bool {
-	if want := c.horizon.Wants(q.ID); want != horizon.NoGap {
-		return want == horizon.Unwanted
+	if want := c.watermark.Wants(q.ID); want != watermark.NoGap {
+		return want == watermark.Unwanted
 	}
 	// A gap that has just arrived is answered for once it is on disk.
 	return q.Passed && !c.store.GivenUp(q.ID) && c.store.Lookup(q.ID) != store.Unsure

@@ -18,17 +18,19 @@
 // which ticks what has become due in the touched channels, queues them for a commit, and sends.
 //
 // The parts are packages of their own. Each declares what it needs of its channel as an interface, which a type such as member,
-// historian or services implements. Those are the Channel under other names, so that their methods stay out of the API.
+// historyHost or services implements. Those are the Channel under other names, so that their methods stay out of the API.
 //
 // # The files
 //
-//   - The node: node, config, event, folder, commit, budget, backup, sleep, sessions.
-//   - A channel's life: channel, services, join, leave, roll, introducers, listener, upkeep, status.
+//   - The node: node, config, event, folder, commit, budget, backup, sleep, sessions, tunnel, meter.
+//   - A channel's life: channel, services, join, leave, memberlist, introducers, listener, upkeep, status.
 //   - Its own messages: send, answers, outbox, author.
 //   - Bundles on their way: carrying, crew, folding, spreading, branches, overload.
-//   - Bundles that come: fetching, member, arrival, parking, progress, read.
-//   - Having all of them: custody, sync, uptodate, history, retention.
+//   - Bundles that come: fetching, member, arrival, parking, progress, read, feeding, genuine.
+//   - Having all of them: custody, sync, uptodate, witness, history, retention, refills.
 //   - Losses: disk, mending, recovery, returns.
-//   - Roles: owned.
-//   - Keepers, at a phone: fleet, guest, visiting, visited. At a keeper: hosting, deposits, keeper.
+//   - Roles: owned, compared.
+//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, helping, leftover.
+//   - Previews: preview, skip.
+//   - At a keeper: keeper, hosting, deposits, board, handon, expiredcut, unopened.
 package engine

@@ -2,13 +2,13 @@ package engine
 
 import "kestrel.example/skein/internal/format/cut"
 
-// ExpiredCut is [horizon.Horizon.ExpiredCut].
-func (c *Channel) ExpiredCut(height uint64) cut.Cut { return c.horizon.ExpiredCut(height) }
+// ExpiredCut is [watermark.Watermark.ExpiredCut].
+func (c *Channel) ExpiredCut(height uint64) cut.Cut { return c.watermark.ExpiredCut(height) }
 
-// SkipExpired is [horizon.Horizon.SkipExpired].
+// SkipExpired is [watermark.Watermark.SkipExpired].
 func (c *Channel) SkipExpired(expired cut.Cut) {
 	if !c.cutting {
-		c.horizon.SkipExpired(expired)
+		c.watermark.SkipExpired(expired)
 		c.touch()
 	}
 }

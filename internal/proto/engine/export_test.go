@@ -8,8 +8,8 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/causal"
-	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/member/causal"
+	"kestrel.example/skein/internal/proto/member/election"
 )
 
 // NoteHasSent does what a first message does in a channel with neighbours.
@@ -32,7 +32,7 @@ func (c *Channel) ParkLate(bundles ...*wire.Bundle) (err error) {
 // PollAuthor does what a carrier does after it has answered a hand-over.
 func (c *Channel) PollAuthor(now mono.Time, author uint16, holds bool) {
 	c.node.now = now
-	c.pollAuthor(elect.Route{Path: frame.Path{Slots: [frame.MaxHops]uint16{author}}}, holds)
+	c.pollAuthor(election.Route{Path: frame.Path{Slots: [frame.MaxHops]uint16{author}}}, holds)
 }
 
 // Logged reports whether id has been delivered.
@@ -45,7 +45,7 @@ func (c *Channel) Listed(room int) ([]wire.ID, error) {
 
 func (c *Channel) Serves(id wire.ID) bool { return c.servable(id) != nil }
 
-func (c *Channel) Roll() folder.Roll { return c.roll.Roll }
+func (c *Channel) MemberList() folder.MemberList { return c.memberList.MemberList }
 
 // Log delivers a bundle. If withheld, it is a message that this member has written while cut off.
 func (c *Channel) Log(b *wire.Bundle, withheld bool) {

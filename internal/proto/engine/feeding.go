@@ -7,7 +7,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/feed"
-	"kestrel.example/skein/internal/proto/progress"
+	"kestrel.example/skein/internal/proto/member/progress"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -53,7 +53,7 @@ type feeding struct {
 
 // reviewFeeding decides where the member's bundles come from.
 func (c *Channel) reviewFeeding(now mono.Time) {
-	v := c.visitor
+	v := c.client
 	behind := c.meshed() && c.behindNeighbours(now)
 	if behind && v.Idle() && now >= c.catchUpAt {
 		c.catchUpAt = now.Add(catchUpEvery)
@@ -102,13 +102,13 @@ func (c *Channel) reviewFeeding(now mono.Time) {
 func (c *Channel) unlink(now mono.Time) {
 	c.onVisit, c.wokeAt, c.unlinkAt = true, now, now.Add(unlinkEvery)
 	c.planner.Reset(now)
-	c.visitor.LostTouch(now)
+	c.client.LostTouch(now)
 	c.node.placeGroups(now)
 }
 
 // staysWithFeed reports whether the member has lately been strained, and its keepers answer and bring it all of the channel.
 func (c *Channel) staysWithFeed(now mono.Time) bool {
-	v := c.visitor
+	v := c.client
 	return c.strain.Holds(now) && (v.Streams() || c.inKeptCrowd()) && !v.Idle() && (v.Deposits() || now < c.deafUntil) &&
 		v.Refusal() == 0 && !v.LacksUnkept() && !c.graph.HoldsBack(now.Add(-longestGap))
 }
@@ -133,7 +133,7 @@ func (c *Channel) jammed(now mono.Time) bool {
 // putsOffLinks reports whether a visit is to go on, though the member has long been awake or has caught up. Links would take the
 // line or the CPU from the channels that are behind, or add to the load of keepers at which it waits its turn.
 func (c *Channel) putsOffLinks(now mono.Time) bool {
-	return c.strain.Holds(now) || c.node.intake.Busy(now) || c.visitor.Queued() || c.visitor.AwaitsItsTurn()
+	return c.strain.Holds(now) || c.node.intake.Busy(now) || c.client.Queued() || c.client.AwaitsItsTurn()
 }
 
 // putsOffSearches reports whether the member's gaps will be filled without them: by the feed, or at a keeper by the deposits that it is packing.
@@ -153,11 +153,11 @@ func (c *Channel) setPatient(now mono.Time, patient bool) {
 		c.unlinkAt = max(c.unlinkAt, now.Add(unlinkAfter))
 	}
 	c.patient = patient
-	c.visitor.PutOffDoubts(patient)
-	if c.visitor.Streams() {
-		c.visitor.SetInterval(c.strain.Interval(now))
+	c.client.PutOffDoubts(patient)
+	if c.client.Streams() {
+		c.client.SetInterval(c.strain.Interval(now))
 	} else {
-		c.visitor.SetInterval(0)
+		c.client.SetInterval(0)
 	}
 }
 

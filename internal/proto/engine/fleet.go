@@ -10,8 +10,8 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
+	"kestrel.example/skein/internal/proto/member/election"
 )
 
 // This file gets a channel its fleet's list, from its settings or a neighbour, and passes it on.
@@ -21,51 +21,51 @@ func (c *Channel) Fleet() *fleet.List {
 	switch {
 	case c.node.keeper != nil:
 		return c.node.keeper.List()
-	case c.visitor != nil:
-		return c.visitor.List()
+	case c.client != nil:
+		return c.client.List()
 	}
 	return nil
 }
 
-// heraldWait is how long after its first sync a newcomer may still hear of the channel's fleet, through loss.
-const heraldWait = 3 * time.Second
+// announcerWait is how long after its first sync a newcomer may still hear of the channel's fleet, through loss.
+const announcerWait = 3 * time.Second
 
 // ExpectsFleet returns 0 if the member has keepers or has no reason to expect any, and otherwise when to ask again.
 func (c *Channel) ExpectsFleet(now mono.Time) time.Duration {
 	switch {
-	case c.visitor != nil || !c.Awake():
+	case c.client != nil || !c.Awake():
 		return 0
-	case c.guest.FetchesList() || c.settings.Invited && c.settings.Joining:
-		return heraldWait
+	case c.fleetClient.FetchesList() || c.settings.Invited && c.settings.Joining:
+		return announcerWait
 	case c.settings.Invited && c.firstSyncAt != 0:
-		return max(0, c.firstSyncAt.Add(heraldWait).Sub(now))
+		return max(0, c.firstSyncAt.Add(announcerWait).Sub(now))
 	}
 	return 0
 }
 
 func (c *Channel) loadFleet() {
-	if c.guest.LoadList(); c.visitor != nil {
+	if c.fleetClient.LoadList(); c.client != nil {
 		c.resumeFollowing(c.now())
 	}
 }
 
 func (s *services) DropFleet() {
-	s.visitor.Sleep(s.Now())
+	s.client.Sleep(s.Now())
 	(*Channel)(s).stopFeeding()
-	s.layover.Remove()
-	s.visitor, s.herald, s.group.HasFleet = nil, visit.Herald{}, false
+	s.parkedCache.Remove()
+	s.client, s.announcer, s.group.HasFleet = nil, rpc.Announcer{}, false
 	(*Channel)(s).stay()
 	s.StatusChanged()
 }
 
 func (s *services) UseFleet(list *fleet.List) {
 	c := (*Channel)(s)
-	if c.visitor = cmp.Or(c.visitor, c.guest.FormerVisitor()); c.visitor == nil {
-		c.visitor = visit.New((*services)(c).Calls(), (*visited)(c), list)
+	if c.client = cmp.Or(c.client, c.fleetClient.FormerClient()); c.client == nil {
+		c.client = rpc.New((*services)(c).Calls(), (*visited)(c), list)
 	}
-	c.guest.RecallSaved(c.node.config.FS, c.id)
-	if c.visitor.SetList(c.now(), list); c.Awake() {
-		c.visitor.Wake(c.now())
+	c.fleetClient.RecallSaved(c.node.config.FS, c.id)
+	if c.client.SetList(c.now(), list); c.Awake() {
+		c.client.Wake(c.now())
 	}
 	c.owned.FleetChanged()
 	c.meetKeepers()
@@ -76,39 +76,39 @@ func (s *services) UseFleet(list *fleet.List) {
 // tellFleet has the neighbours told that may lack the list.
 func (c *Channel) tellFleet() {
 	if c.Fleet() != nil && len(c.peers()) > 0 {
-		c.herald.Keeper = c.node.keeper != nil
-		c.herald.Tell(c.now())
+		c.announcer.Keeper = c.node.keeper != nil
+		c.announcer.Tell(c.now())
 		c.touch()
 	}
 }
 
-func (c *Channel) receiveFleet(from elect.Route, kind frame.Kind, body []byte) {
+func (c *Channel) receiveFleet(from election.Route, kind frame.Kind, body []byte) {
 	if kind != frame.KindFleet || from.Peer == nil || from.Along {
 		return
 	}
-	r, own := wire.NewReader(body), visit.EditionOf(c.Fleet())
+	r, own := wire.NewReader(body), rpc.EditionOf(c.Fleet())
 	f := frame.ReadFleet(&r)
 	if r.Err() != nil {
 		return
 	}
-	c.roll.HeardFleet(c.now(), from.Peer, f.Key)
-	c.herald.Receive(c.now(), c.queue, from.Peer, f, own)
-	if c.guest.Hear(f); c.node.keeper != nil {
-		c.herald.Concede(c.now(), c.queue, from.Peer, f, c.Fleet(), func(key wire.Key) bool { return c.owned.MayKeep(key, false) })
+	c.memberList.HeardFleet(c.now(), from.Peer, f.Key)
+	c.announcer.Receive(c.now(), c.queue, from.Peer, f, own)
+	if c.fleetClient.Hear(f); c.node.keeper != nil {
+		c.announcer.Concede(c.now(), c.queue, from.Peer, f, c.Fleet(), func(key wire.Key) bool { return c.owned.MayKeep(key, false) })
 	}
 }
 
-func (v *visited) Conceded() bool { return v.herald.Conceded(v.Now()) }
+func (v *visited) Conceded() bool { return v.announcer.Conceded(v.Now()) }
 
-// ShowFleet tells the channel's roll and its neighbours of its list.
+// ShowFleet tells the channel's member list and its neighbours of its list.
 func (c *Channel) ShowFleet() {
 	c.group.HasFleet = true
-	c.roll.SetFleet(c.now(), c.Fleet(), c.id)
+	c.memberList.SetFleet(c.now(), c.Fleet(), c.id)
 	c.tellFleet()
 }
 
 // hasKeepers reports whether the channel has a fleet, or its app is attaching one.
-func (c *Channel) hasKeepers() bool { return c.Fleet() != nil || c.guest.Busy() }
+func (c *Channel) hasKeepers() bool { return c.Fleet() != nil || c.fleetClient.Busy() }
 
 // meetKeepers makes a phone's keepers known to the mesh. An introducer names them too, so with one the phone dials a single
 // keeper, in case they use other introducers. Of the members that know their channel to be large, about largeChannel do, or one colour.

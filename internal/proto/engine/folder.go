@@ -4,16 +4,16 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/budget"
-	"kestrel.example/skein/internal/proto/housekeeping"
+	"kestrel.example/skein/internal/proto/member/budget"
+	"kestrel.example/skein/internal/proto/member/channelfiles"
 	"kestrel.example/skein/internal/store"
 )
 
 // Aside is a channel whose files could not be opened, or not be deleted.
-type Aside = housekeeping.Aside
+type Aside = channelfiles.Aside
 
 // Reopening tries the files of such a channel again, as a start would.
-type Reopening = housekeeping.Opening
+type Reopening = channelfiles.Opening
 
 // openFolder takes up the channels that the folder has stored.
 func (n *Node) openFolder() (err error) {
@@ -22,7 +22,7 @@ func (n *Node) openFolder() (err error) {
 		return err
 	}
 	var stored []folder.Files
-	n.folder, stored, err = housekeeping.Open(housekeeping.Config{
+	n.folder, stored, err = channelfiles.Open(channelfiles.Config{
 		FS: config.FS, Journal: config.Journal, Key: n.key, Rand: config.Rand, Commits: n.commits, Budget: n.budget, OnDemand: config.OnDemand,
 		Store: store.Options{
 			Author: n.Key(), Codec: config.Codec, Wall: config.Wall, Steady: config.Steady, Boot: config.Boot, Reserve: config.Reserve,
@@ -38,7 +38,7 @@ func (n *Node) openFolder() (err error) {
 	for _, files := range stored {
 		n.resumeChannel(files)
 	}
-	if count := len(n.channels) + n.folder.UnopenedCount(); count >= housekeeping.ManyChannels { // the first commits would be too long without a journal
+	if count := len(n.channels) + n.folder.UnopenedCount(); count >= channelfiles.ManyChannels { // the first commits would be too long without a journal
 		n.commits.SizeJournal(count)
 	}
 	n.folder.Remember()
@@ -62,7 +62,7 @@ func (n *Node) Device() folder.DeviceName { return n.folder.Device() }
 func (n *Node) SetAside() []Aside { return n.folder.SetAside() }
 
 // Deleting returns the channels that are closed, and whose files are being deleted.
-func (n *Node) Deleting() []housekeeping.Deletion { return n.folder.Deleting() }
+func (n *Node) Deleting() []channelfiles.Deletion { return n.folder.Deleting() }
 
 // StoredSettings returns the settings of a channel that the node is in or has set aside. They are zero for any other,
 // and if damage has destroyed them. It fails if they cannot be read just now.

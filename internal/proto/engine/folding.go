@@ -7,8 +7,8 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/member/election"
+	"kestrel.example/skein/internal/proto/member/history"
 )
 
 // maxHeads is how many heads are let be. Honest members make so many only when hundreds return at once.
@@ -25,7 +25,7 @@ func (c *Channel) boundHeads(delivered *wire.Bundle) {
 		c.grewAt = c.now()
 	}
 	if (c.foldAt == mono.Never || len(delivered.Messages) == 0) && len(c.store.Heads()) > maxHeads {
-		c.foldAt = c.now().Add(elect.Stagger(c.node.rand, c.election.Members(c.now()), 8*c.election.Trip()))
+		c.foldAt = c.now().Add(election.Stagger(c.node.rand, c.election.Members(c.now()), 8*c.election.Trip()))
 	}
 }
 
@@ -42,7 +42,7 @@ func (c *Channel) fold() {
 	// Once no new messages spread, the next one merges the heads. A fold would race it, and be left over.
 	heads, growing := c.store.DurableHeads(), c.now().Sub(c.grewAt) < c.election.Trip()
 	unnamed := slices.Contains(heads, c.unnamed)
-	if c.unnamed = (wire.ID{}); (unnamed || len(heads) > maxHeads && growing || len(heads) > 4*maxHeads) && (*crewman)(c).Able() && c.fetcher.Behind() == 0 {
+	if c.unnamed = (wire.ID{}); (unnamed || len(heads) > maxHeads && growing || len(heads) > 4*maxHeads) && (*crewHost)(c).Able() && c.fetcher.Behind() == 0 {
 		c.retryLaterIf(c.publishOnceSynced(wire.NewPacked(c.ID(), c.node.key, heads[:min(len(heads), wire.MaxCites)], nil)))
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/mirror"
-	"kestrel.example/skein/internal/proto/progress"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
+	"kestrel.example/skein/internal/proto/keeper/mirror"
+	"kestrel.example/skein/internal/proto/member/progress"
 )
 
 // In a large channel an awake member follows a keeper's feed in place of linking, for as long as the fleet can afford that.
@@ -51,21 +51,21 @@ type following struct {
 }
 
 // follows reports whether the member is on a visit that need not end.
-func (c *Channel) follows() bool { return c.onVisit && c.visitor.Follows() }
+func (c *Channel) follows() bool { return c.onVisit && c.client.Follows() }
 
 // reliesOnMesh reports whether a member with links does without its keepers' feed. Quiet links prove nothing: the death of a neighbour
 // takes half a minute to show, and neighbours that have fallen asleep may have been the only way to the keepers.
 // In a busy channel a stream that stops is noticed at once, and a second copy of it would be costly.
 func (c *Channel) reliesOnMesh(now mono.Time) bool {
 	busy := c.election.Busy(now) || c.election.Working(now)
-	return len(c.peers()) > 1 && !c.visitor.FollowsInCore() && (busy || !c.visitor.Afforded((*visited)(c).Large()))
+	return len(c.peers()) > 1 && !c.client.FollowsInCore() && (busy || !c.client.Afforded((*visited)(c).Large()))
 }
 
 // resumeFollowing begins a visit in a channel that starts awake, if the stored guide says that members follow.
 func (c *Channel) resumeFollowing(now mono.Time) {
-	if guide := visit.ParseGuide(c.settings.Fleet.Guide); guide != nil && guide.Crowd && c.Awake() && !c.settings.Joining && !c.needsMesh() {
+	if guide := rpc.ParseGuide(c.settings.Fleet.Guide); guide != nil && guide.Crowd && c.Awake() && !c.settings.Joining && !c.needsMesh() {
 		c.onVisit, c.wokeAt = true, now
-		c.visitor.LostTouch(now)
+		c.client.LostTouch(now)
 	}
 }
 
@@ -79,9 +79,9 @@ func (c *Channel) followingDeadline() mono.Time {
 // prolongVisit holds off the end of a follower's visit for as long as it is up to date. One that waits at a gap or for a look
 // links after three quarters of longestVisit, since only neighbours may be able to help.
 func (c *Channel) prolongVisit(now mono.Time) {
-	served := c.follows() && c.visitor.Current() && !c.waitsAtGap(now) && !c.linksForJoins(now)
+	served := c.follows() && c.client.Current() && !c.waitsAtGap(now) && !c.linksForJoins(now)
 	if served {
-		_, lacks := c.visitor.HighestLacked()
+		_, lacks := c.client.HighestLacked()
 		served = !lacks
 	}
 	if (served || c.served) && c.onVisit {
@@ -110,7 +110,7 @@ func (c *Channel) waitsAtGap(now mono.Time) bool {
 }
 
 func (c *Channel) tickFollowing(now mono.Time) {
-	c.visitor.SetLinked(len(c.peers()) > 1)
+	c.client.SetLinked(len(c.peers()) > 1)
 	c.prolongVisit(now)
 	switch {
 	case !c.meshed() || !(*visited)(c).Large() || c.settings.Joining || c.needsMesh():
@@ -124,7 +124,7 @@ func (c *Channel) tickFollowing(now mono.Time) {
 	case now >= c.askAt:
 		c.askPause = min(max(2*c.askPause, secondAsk), rarestAsk)
 		if c.planAsk(now); c.mayFollow() {
-			c.visitor.AskForRoom(now, c.node.rand.IntN(fleet.Seats), c.returnToFeed)
+			c.client.AskForRoom(now, c.node.rand.IntN(fleet.Seats), c.returnToFeed)
 		}
 	case !c.election.Busy(now):
 		c.calmAt = cmp.Or(c.calmAt, now)
@@ -148,7 +148,7 @@ func (c *Channel) mayFollow() bool {
 	if _, full := c.owned.Status(); c.lacksJoins() && !full {
 		return false
 	}
-	return c.meshed() && !c.settings.Joining && c.needs().OnlyStays() && !c.visitor.Stuck() && !c.waitsAtGap(c.now())
+	return c.meshed() && !c.settings.Joining && c.needs().OnlyStays() && !c.client.Stuck() && !c.waitsAtGap(c.now())
 }
 
 func (c *Channel) returnToFeed(now mono.Time) {
@@ -158,14 +158,14 @@ func (c *Channel) returnToFeed(now mono.Time) {
 	}
 }
 
-// Frugal implements [visit.Follower].
+// Frugal implements [rpc.Follower].
 func (v *visited) Frugal() bool {
 	uplink := v.queue.Uplink()
 	return uplink.Metered || uplink.Limited && uplink.Proven < weakUplink
 }
 
-// Guided implements [visit.Follower]. With an introducer the member needs no addresses.
-func (v *visited) Guided(now mono.Time, guide *visit.Guide) {
+// Guided implements [rpc.Follower]. With an introducer the member needs no addresses.
+func (v *visited) Guided(now mono.Time, guide *rpc.Guide) {
 	if !guide.Crowd {
 		return
 	}
@@ -177,10 +177,10 @@ func (v *visited) Guided(now mono.Time, guide *visit.Guide) {
 	}
 }
 
-// StoredGuide implements [visit.Follower].
+// StoredGuide implements [rpc.Follower].
 func (v *visited) StoredGuide() []byte { return v.settings.Fleet.Guide }
 
-// StoreGuide implements [visit.Follower].
+// StoreGuide implements [rpc.Follower].
 func (v *visited) StoreGuide(encoded []byte) {
 	if !v.left {
 		v.writer.Amend(func(s *Settings) { s.Fleet.Guide = encoded })
@@ -195,7 +195,7 @@ func (v *visited) Overhear(_ mono.Time, encoded []byte) {
 	}
 }
 
-// receiveEphemeral takes the rest of such a frame from a neighbour, or with nil from a visitor or a keeper.
+// receiveEphemeral takes the rest of such a frame from a neighbour, or with nil from a client or a keeper.
 func (c *Channel) receiveEphemeral(from *mesh.Peer, r *wire.Reader) {
 	f := frame.ReadEphemeral(r)
 	if r.Err() != nil || !c.MayServe(f.Author) || !c.spreader.Ephemeral(c.now(), from, &f) {
@@ -232,6 +232,6 @@ func (n *Node) SetFollowFrom(members int) { n.followFrom = members }
 
 // MirrorConfig returns the node's part of what a keeper needs to mirror channels.
 func (n *Node) MirrorConfig() mirror.Config {
-	swamped := func(now mono.Time) bool { return n.reception.Allowance().Swamped(now) }
+	swamped := func(now mono.Time) bool { return n.router.Allowance().Swamped(now) }
 	return mirror.Config{Self: n.Key(), Codec: n.config.Codec, Rand: n.rand, Calls: n.sessions(), Intake: &n.intake, Egress: &n.allowance.Egress, Swamped: swamped}
 }

@@ -4,21 +4,21 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/owned"
-	"kestrel.example/skein/internal/proto/roll"
+	"kestrel.example/skein/internal/proto/acl"
+	"kestrel.example/skein/internal/proto/member/membership"
 )
 
 // This file has what package keeper needs for a former keeper to hand an owned channel on, at both ends.
 
 // Guard returns the keeper of an owned channel's records, or nil for an open channel.
-func (c *Channel) Guard() *owned.Guard { return c.owned }
+func (c *Channel) Guard() *acl.Guard { return c.owned }
 
 // ListIDs returns up to count IDs of the log, in ascending order from an ID on. It returns false if the log cannot be read whole.
 func (c *Channel) ListIDs(from wire.ID, count int) (ids []wire.ID, ok bool) {
 	if c.Mending() {
 		return nil, false
 	}
-	return (*enrolled)(c).List(from, wire.MaxHeight+1, make([]wire.ID, 0, count))
+	return (*membershipHost)(c).List(from, wire.MaxHeight+1, make([]wire.ID, 0, count))
 }
 
 // WantsOf returns those of a leaver's IDs that this member wants and has yet to store. Heads holds those that are heads of
@@ -30,7 +30,7 @@ func (c *Channel) WantsOf(ids, heads []wire.ID) (wanted []wire.ID, settled bool)
 	gaps := c.graph.Gaps()
 	for _, id := range ids {
 		_, awaited := slices.BinarySearchFunc(gaps, id, wire.ID.Compare)
-		if awaited || (*enrolled)(c).Interest(id, slices.Contains(heads, id)) == roll.Wanted {
+		if awaited || (*membershipHost)(c).Interest(id, slices.Contains(heads, id)) == membership.Wanted {
 			wanted = append(wanted, id)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/commits"
-	"kestrel.example/skein/internal/proto/holdings"
+	"kestrel.example/skein/internal/proto/member/holdings"
+	"kestrel.example/skein/internal/proto/shared/commits"
 )
 
 // farewells is how often the last frame of a member is sent, since nobody can ask for it again.
@@ -29,7 +29,7 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 	n.departing = append(n.departing, c)
 	c.askFloors()
 	c.logConfirmed()
-	c.roll.SetLeaving(now, true)
+	c.memberList.SetLeaving(now, true)
 	if c.Owes() {
 		n.connect(now)
 	}
@@ -37,8 +37,8 @@ func (c *Channel) Depart(now mono.Time) (stay func(now mono.Time)) {
 	return func(now mono.Time) {
 		n.now = now
 		c.amend(func(s *Settings) { s.Departing, s.Paused, s.CreateKey = false, before.Paused, before.CreateKey })
-		c.roll.SetLeaving(now, false)
-		c.guest.Restore(before.Fleet.Subscription)
+		c.memberList.SetLeaving(now, false)
+		c.fleetClient.Restore(before.Fleet.Subscription)
 		n.connect(now)
 	}
 }
@@ -52,25 +52,25 @@ func (c *Channel) AfterDeparture(done func(error)) (soon bool) {
 
 // Owes reports whether the member has something that must reach a member that is staying, or the keepers, before it is deleted.
 func (c *Channel) Owes() bool {
-	return !c.left && (c.guest.Subscribed() || c.guest.MayHoldLastRecords(c.roll.IsCrowd() || len(c.roll.Staying()) > 0) || !c.roll.Released())
+	return !c.left && (c.fleetClient.Subscribed() || c.fleetClient.MayHoldLastRecords(c.memberList.IsCrowd() || len(c.memberList.Staying()) > 0) || !c.memberList.Released())
 }
 
-// OwedBesideOutbox is [guest.Guest.Owed].
-func (c *Channel) OwedBesideOutbox() int { return c.guest.Owed(c.ExpectsFleet(c.now()) > 0) }
+// OwedBesideOutbox is [fleetclient.Client.Owed].
+func (c *Channel) OwedBesideOutbox() int { return c.fleetClient.Owed(c.ExpectsFleet(c.now()) > 0) }
 
 // ReachesOthers reports whether the member has a neighbour, or keepers that may yet answer.
 func (c *Channel) ReachesOthers() bool {
-	return len(c.peers()) > 0 || c.Visits() && !c.visitor.LooksInVain()
+	return len(c.peers()) > 0 || c.Visits() && !c.client.LooksInVain()
 }
 
 // Unserved counts the known members that a leaver may be keeping its copy for, and those of them that a restore or another
 // folder at their address has replaced.
-func (c *Channel) Unserved() (members, replaced int) { return c.roll.Unserved() }
+func (c *Channel) Unserved() (members, replaced int) { return c.memberList.Unserved() }
 
-// sayFarewell tells the neighbours who else is in the channel, so that they can take this member off their rolls.
+// sayFarewell tells the neighbours who else is in the channel, so that they can take this member off their member lists.
 func (c *Channel) sayFarewell() {
 	for _, p := range c.peers() {
-		for _, farewell := range slices.Repeat(c.roll.Farewell(p), farewells) {
+		for _, farewell := range slices.Repeat(c.memberList.Farewell(p), farewells) {
 			c.group.Send(c.now(), p, farewell)
 		}
 	}
@@ -127,7 +127,7 @@ func (c *Channel) leave(done func(error)) *commits.Task {
 // former returns what the folder keeps when it leaves.
 func (c *Channel) former() (former folder.Former, err error) {
 	former = c.held.Former(holdings.Departure{Self: c.node.Key(), Matched: c.syncer.Matched(), LastCopy: c.leavesLastCopy()})
-	former.Holders, former.Farewell = c.roll.HoldersOf(former.Awaited, c.history.FloorOf, c.recovery.UnknownHolders()), c.guest.Part()
+	former.Holders, former.Farewell = c.memberList.HoldersOf(former.Awaited, c.history.FloorOf, c.recovery.UnknownHolders()), c.fleetClient.Part()
 	former.Keys, err = c.store.KeepKeys()
 	return former, err
 }
@@ -142,6 +142,6 @@ func (c *Channel) askFloors() {
 
 // leavesLastCopy reports whether a departure ends because no member stays. One that declines the log may hold its heads.
 func (c *Channel) leavesLastCopy() bool {
-	stays := func(p *mesh.Peer) bool { return !c.roll.Gone(p.Contact().ID) }
-	return c.settings.Departing && !c.Owes() && !c.roll.Inherited() && !c.unreached() && !slices.ContainsFunc(c.peers(), stays)
+	stays := func(p *mesh.Peer) bool { return !c.memberList.Gone(p.Contact().ID) }
+	return c.settings.Departing && !c.Owes() && !c.memberList.Inherited() && !c.unreached() && !slices.ContainsFunc(c.peers(), stays)
 }

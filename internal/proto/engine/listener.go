@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/elect"
+	"kestrel.example/skein/internal/proto/member/election"
 )
 
 // listener is a channel as the mesh sees it. It hands each frame to the part that it is for.
@@ -20,7 +20,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	if c.left || c.owned.HidesUp(peer) {
 		return
 	}
-	c.roll.Up(now, peer)
+	c.memberList.Up(now, peer)
 	c.outbox.Up(now, c.peers())
 	c.returned.Up(now, c.peers())
 	c.syncer.Up(now, peer)
@@ -51,14 +51,14 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.server.Down(peer)
 	c.reconciler.Down(peer)
 	c.claims.Down(peer)
-	c.roll.Down(now, peer)
+	c.memberList.Down(now, peer)
 	c.outbox.Down(now, peer)
 	c.returned.Down(now, peer)
 	c.syncer.Down(now, peer)
 	c.history.Down(now, peer)
 	c.election.Down(now, peer)
 	c.moves.Down(peer)
-	c.herald.Down(peer)
+	c.announcer.Down(peer)
 	c.spreader.Down(now, peer)
 	c.neighboursChanged()
 }
@@ -72,17 +72,17 @@ func (l *listener) OtherVersion(_ mono.Time, other mesh.OtherVersion) {
 
 func (l *listener) Letter(_ mono.Time, from netip.AddrPort, payload []byte) {
 	if !l.node.config.NoCarriers {
-		(*Channel)(l).receive(elect.Route{Addr: from}, payload)
+		(*Channel)(l).receive(election.Route{Addr: from}, payload)
 	}
 }
 
 func (l *listener) Receive(_ mono.Time, peer *mesh.Peer, payload []byte) {
-	(*Channel)(l).receive(elect.Route{Peer: peer}, payload)
+	(*Channel)(l).receive(election.Route{Peer: peer}, payload)
 }
 
 // receive handles the frames of one packet, and skips the sized ones that it does not know.
 // Only the crew's frames may come in a letter, or along several links.
-func (c *Channel) receive(from elect.Route, frames []byte) {
+func (c *Channel) receive(from election.Route, frames []byte) {
 	if c.left || c.cutting {
 		return
 	}
@@ -100,7 +100,7 @@ func (c *Channel) receive(from elect.Route, frames []byte) {
 			if body := r.Sized(); r.Err() == nil {
 				c.owned.Receive(from, kind, body)
 				c.receiveFleet(from, kind, body)
-				c.nudges.Receive(c.now(), peer, kind, c.visitor)
+				c.nudges.Receive(c.now(), peer, kind, c.client)
 				c.history.ReceiveSized(c.now(), kind, peer, body)
 				c.node.addition().Frame(from, kind, body)
 			}
@@ -128,6 +128,6 @@ func (l *listener) Moved(mono.Time) {
 // Renumbered keeps the ID that the member has taken beside a copy of its folder, so that neither speaks for the other.
 func (l *listener) Renumbered(_ mono.Time, number link.Folder) {
 	c := (*Channel)(l)
-	c.roll.Rename(c.now(), c.group.ID())
+	c.memberList.Rename(c.now(), c.group.ID())
 	c.amend(func(s *Settings) { s.Number = number })
 }

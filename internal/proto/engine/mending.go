@@ -3,7 +3,7 @@ package engine
 import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/commits"
+	"kestrel.example/skein/internal/proto/shared/commits"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -50,7 +50,7 @@ func (c *Channel) finishCut(err error) {
 		c.trimming = trimming{}
 		c.amend(func(s *Settings) { s.Proven = 0 })
 		c.outbox.Rewind(c.now())
-		c.roll.SetLeaving(c.now(), c.settings.Departing)
+		c.memberList.SetLeaving(c.now(), c.settings.Departing)
 		c.mender.FindOrphans(c.keepOwn)
 		c.noteLosses()
 		c.mender.TakeRemnants()

@@ -146,11 +146,11 @@ func TestCopiesThatFormat4ToldApartStayTwoDevices(t *testing.T) {
 	}
 }
 
-// The others begin their rolls with the IDs of format 1, and would wait for that one in every recovery.
+// The others begin their member lists with the IDs of format 1, and would wait for that one in every recovery.
 func TestFolderOfFormat1SaysThatItsFirstIDIsGone(t *testing.T) {
 	_, c := oldFolder(t, folder.Settings{}, 1)
-	if roll := c.Roll(); len(roll.Members) != 1 || roll.Members[0].Tenure != frame.Replaced {
-		t.Errorf("its roll is %+v", roll)
+	if memberList := c.MemberList(); len(memberList.Members) != 1 || memberList.Members[0].Tenure != frame.Replaced {
+		t.Errorf("its roll is %+v", memberList)
 	}
 }
 

@@ -11,13 +11,13 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
-	"kestrel.example/skein/internal/proto/elect"
-	"kestrel.example/skein/internal/proto/owned"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl"
+	"kestrel.example/skein/internal/proto/acl/policy"
+	"kestrel.example/skein/internal/proto/member/election"
 )
 
 // Verdict is what an owned channel's records say of a message.
-type Verdict = owned.Verdict
+type Verdict = acl.Verdict
 
 func (c *Channel) openOwned(stored folder.Records) {
 	n := c.node
@@ -28,7 +28,7 @@ func (c *Channel) openOwned(stored folder.Records) {
 	if n.config.Established != nil {
 		state.Share(n.config.Established(c.id))
 	}
-	c.owned = owned.Open(owned.Config{
+	c.owned = acl.Open(acl.Config{
 		Channel: c.id, Key: n.key, Codec: n.config.Codec, Rand: n.rand, Out: c.queue,
 		FS: n.config.FS, Commits: n.commits, Store: c.store, Graph: c.graph, Settings: &c.settings, Amend: c.amend,
 	}, (*services)(c), state, stored)
@@ -39,7 +39,7 @@ func (c *Channel) openOwned(stored folder.Records) {
 // peers returns the links that are up and carry messages, oldest first.
 func (c *Channel) peers() []*mesh.Peer {
 	if c.owned != nil {
-		return c.owned.Papers().Admitted()
+		return c.owned.RecordSync().Admitted()
 	}
 	return c.group.Peers()
 }
@@ -68,7 +68,7 @@ func (c *Channel) MayServe(key wire.Key) bool { return c.owned.MayServe(key) }
 // Role returns this member's. In an open channel everybody is a writer.
 func (c *Channel) Role() record.Role { return c.owned.Role() }
 
-// RecordsStatus is [owned.Guard.Status].
+// RecordsStatus is [acl.Guard.Status].
 func (c *Channel) RecordsStatus() (synced, full bool) { return c.owned.Status() }
 
 // Policy returns the channel's records, for reading.
@@ -84,7 +84,7 @@ func (c *Channel) Retried(id wire.ID) (policy.Header, bool) { return c.keys.Retr
 // are stored and count. Done is never called if the node closes first.
 func (c *Channel) Moderate(now mono.Time, owner ed25519.PrivateKey, draft func(policy.Signer) ([]record.Draft, error), done func(error)) {
 	c.node.now = now
-	c.guest.Moderate(owner, draft, forApp(done))
+	c.fleetClient.Moderate(owner, draft, forApp(done))
 	c.node.settle()
 }
 
@@ -96,7 +96,7 @@ func (c *Channel) Signer(owner ed25519.PrivateKey) (policy.Signer, ed25519.Priva
 func (s *services) Admit(p *mesh.Peer, packets [][]byte) {
 	(*listener)(s).Up(s.Now(), p)
 	for _, frames := range packets {
-		(*Channel)(s).receive(elect.Route{Peer: p}, frames)
+		(*Channel)(s).receive(election.Route{Peer: p}, frames)
 	}
 }
 
@@ -108,19 +108,19 @@ func (s *services) Expel(p *mesh.Peer) {
 
 func (s *services) Shun(p *mesh.Peer) {
 	s.group.Shun(s.Now(), p)
-	s.roll.Bar(s.Now(), p)
+	s.memberList.Bar(s.Now(), p)
 }
 
-func (s *services) ReceiveFleet(from elect.Route, body []byte) {
+func (s *services) ReceiveFleet(from election.Route, body []byte) {
 	(*Channel)(s).receiveFleet(from, frame.KindFleet, body)
 }
 
-func (s *services) Fleet() *fleet.List { return cmp.Or((*Channel)(s).Fleet(), s.guest.List()) }
+func (s *services) Fleet() *fleet.List { return cmp.Or((*Channel)(s).Fleet(), s.fleetClient.List()) }
 
-func (s *services) Signed(records []*record.Record) { s.guest.Signed(records) }
+func (s *services) Signed(records []*record.Record) { s.fleetClient.Signed(records) }
 
 func (s *services) Rejudged() {
-	s.guest.ReviewList()
+	s.fleetClient.ReviewList()
 	(*Channel)(s).emit(Event{Kind: Rejudged})
 }
 

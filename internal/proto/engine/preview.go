@@ -6,16 +6,16 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/preview"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/acl/policy"
+	"kestrel.example/skein/internal/proto/feed/preview"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 	"kestrel.example/skein/internal/store"
 )
 
 // This file connects package preview to a channel. skip.go has the rest.
 
 // ErrOldKeepers means that the keepers know no previews.
-var ErrOldKeepers = visit.ErrOldKeepers
+var ErrOldKeepers = rpc.ErrOldKeepers
 
 // maxQueries bounds the previews of one channel that run at once.
 const maxQueries = 256
@@ -29,7 +29,7 @@ type previewing struct {
 
 // query is a call of the app that waits for the keepers.
 type query struct {
-	*visit.Query
+	*rpc.Query
 	// tick reports whether the call has ended, and fail ends it.
 	tick func(now mono.Time) bool
 	fail func(error)
@@ -52,7 +52,7 @@ func forPage(done func(*preview.Reply, error)) func(*preview.Reply, error) {
 
 func (c *Channel) fetchPage(asked preview.Request, failed func(*preview.Reply, error), got func(*preview.Reply)) (stop func()) {
 	if asked.Span == preview.Summary && !c.left && !c.cutting {
-		asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.store.Waived().SkipUnder
+		asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.store.SkipState().SkipUnder
 	}
 	q := &query{fail: func(err error) { failed(nil, err) }}
 	var page *preview.Reply
@@ -123,12 +123,12 @@ func (c *Channel) startQuery(q *query, asked preview.Request) (stop func()) {
 	switch {
 	case c.left:
 		q.fail(ErrLeft)
-	case c.visitor == nil:
+	case c.client == nil:
 		q.fail(ErrNoFleet)
 	case len(c.queries) == maxQueries:
 		q.fail(fmt.Errorf("%w: %d previews of the channel are under way", ErrBusy, maxQueries))
 	default:
-		q.Query = visit.NewQuery(c.now(), (*services)(c).Calls(), c.visitor.List(), (*visited)(c), asked)
+		q.Query = rpc.NewQuery(c.now(), (*services)(c).Calls(), c.client.List(), (*visited)(c), asked)
 		c.queries = append(c.queries, q)
 		c.touch()
 		return func() { c.endQuery(q) }
@@ -151,11 +151,11 @@ func (c *Channel) previewsDeadline() mono.Time {
 
 func (c *Channel) tickPreviews(now mono.Time) {
 	c.considerSkipping(now)
-	if c.visitor == nil {
+	if c.client == nil {
 		c.failQueries(ErrNoFleet)
 	}
 	for _, q := range slices.Clone(c.queries) {
-		if q.SetList(now, c.visitor.List()); q.Deadline() <= now && q.tick(now) {
+		if q.SetList(now, c.client.List()); q.Deadline() <= now && q.tick(now) {
 			c.endQuery(q)
 		}
 	}
@@ -168,11 +168,11 @@ func (c *Channel) failQueries(err error) {
 	}
 }
 
-// VerifyPage implements visit.Previewer.
+// VerifyPage implements rpc.Previewer.
 func (v *visited) VerifyPage(raws [][]byte, done func(mono.Time, []*wire.Bundle)) {
 	c := (*Channel)(v)
 	all := func(wire.ID) bool { return true }
-	visit.Verify(c.now(), &c.node.jobs, c.node.config.Codec, c.id, raws, all, func(now mono.Time, genuine []*wire.Bundle, rejected int) {
+	rpc.Verify(c.now(), &c.node.jobs, c.node.config.Codec, c.id, raws, all, func(now mono.Time, genuine []*wire.Bundle, rejected int) {
 		if c.left {
 			return
 		}
@@ -197,6 +197,6 @@ func (c *Channel) previewedDeps(payload int) ([]wire.ID, error) {
 // awaitsPreviewed reports whether the member's messages follow a preview that the feed is about to bring. To park them meanwhile
 // would start a search for it.
 func (c *Channel) awaitsPreviewed() bool {
-	v := c.visitor
+	v := c.client
 	return v != nil && (c.onVisit || c.fed) && c.seen.Ahead() && v.Deposits() && !v.Stuck() && (v.Pulling() || !v.Current() && !v.Idle())
 }

@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/history"
+	"kestrel.example/skein/internal/proto/member/history"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -65,7 +65,7 @@ func (c *Channel) trim() {
 		c.planUpkeep(history.ReadingTime)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
-		Bytes: c.node.budget.LogLimit(c.store, c.horizon.ByteLimit(), c.owned.Bytes()), Age: max(c.settings.RetainAge, c.settings.RetainAge+grace),
+		Bytes: c.node.budget.LogLimit(c.store, c.watermark.ByteLimit(), c.owned.Bytes()), Age: max(c.settings.RetainAge, c.settings.RetainAge+grace),
 		UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
 	}))
 	c.proveLog()
@@ -110,7 +110,7 @@ func (c *Channel) proveLog() {
 	if packing {
 		c.planUpkeep(history.PackingPause)
 	}
-	if packed := c.visitor != nil && (packing || t.Proving() != 0); packed != c.settings.Fleet.Packed {
+	if packed := c.client != nil && (packing || t.Proving() != 0); packed != c.settings.Fleet.Packed {
 		c.settings.Fleet.Packed = packed
 		c.writer.StoreSettingsLater()
 	}

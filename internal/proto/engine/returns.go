@@ -7,9 +7,9 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/batch"
-	"kestrel.example/skein/internal/proto/outbox"
-	"kestrel.example/skein/internal/proto/recovery"
+	"kestrel.example/skein/internal/proto/member/batch"
+	"kestrel.example/skein/internal/proto/member/outbox"
+	"kestrel.example/skein/internal/proto/member/recovery"
 )
 
 // returning is the state of the messages that the folder had forgotten, and gets back from other members.

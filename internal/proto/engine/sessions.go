@@ -11,23 +11,23 @@ import (
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
 	"kestrel.example/skein/internal/proto/feed"
-	"kestrel.example/skein/internal/proto/guest"
-	"kestrel.example/skein/internal/proto/hosted"
-	"kestrel.example/skein/internal/proto/push"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/push"
+	"kestrel.example/skein/internal/proto/feed/rpc"
+	"kestrel.example/skein/internal/proto/keeper/channelserver"
+	"kestrel.example/skein/internal/proto/member/fleetclient"
 )
 
 // calling is a node's part in sessions. A node that has nothing to do with keepers has none.
 type calling struct {
 	endpoint   *session.Endpoint
 	keeper     Keeper // nil but on a keeper
-	reception  *hosted.Reception
+	router     *channelserver.Router
 	pushSender *push.Sender // nil unless it also has a gateway
-	allowance  visit.Allowance
+	allowance  rpc.Allowance
 	intake     feed.Intake
-	board      visit.Board
-	lists      guest.Lists
-	farewells  guest.Farewells
+	board      rpc.Board
+	lists      fleetclient.Lists
+	farewells  fleetclient.Farewells
 	// served meters the streams of the endpoint, which had sent servedBytes when it was last looked at.
 	served      flow.Meter
 	servedBytes uint64
@@ -137,9 +137,9 @@ func (n *Node) keeperIsSilent(server session.Server) {
 	}
 }
 
-func (n *Node) guests(yield func(*guest.Guest) bool) {
+func (n *Node) fleetClients(yield func(*fleetclient.Client) bool) {
 	for _, c := range n.channels {
-		if !yield(c.guest) {
+		if !yield(c.fleetClient) {
 			return
 		}
 	}

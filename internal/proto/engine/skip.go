@@ -8,7 +8,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/proto/feed/preview"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -56,7 +56,7 @@ func (c *Channel) checkSkip() error {
 	switch {
 	case c.left:
 		return ErrLeft
-	case c.visitor == nil:
+	case c.client == nil:
 		return ErrNoFleet
 	case c.cutting || c.isRecovering() || c.mender.Mending() || c.mender.Orphaned():
 		return fmt.Errorf("%w: the node is getting back messages that it has lost, and cannot skip them", ErrBusy)
@@ -70,20 +70,20 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 	lacks := func(id wire.ID) bool {
 		return c.held.Lacks(id) && c.Unconfirmed(id) == nil
 	}
-	waivers := boundary.Waivers(c.store.FetchFrom(), lacks, c.wantedPreviews())
-	if err := c.store.ReadFault(); err != nil || len(waivers) == 0 { // what seems to be lacking may be here
+	skipMarkers := boundary.SkipMarkers(c.store.FetchFrom(), lacks, c.wantedPreviews())
+	if err := c.store.ReadFault(); err != nil || len(skipMarkers) == 0 { // what seems to be lacking may be here
 		done(err)
 		return
 	}
-	floor := waivers[len(waivers)-1].Floor
+	floor := skipMarkers[len(skipMarkers)-1].Floor
 	c.logOwnUnder(floor) // those that can enter the log now get no mark
-	for _, w := range waivers {
-		c.store.Waive(w)
+	for _, w := range skipMarkers {
+		c.store.AddSkipMarker(w)
 	}
 	c.seen.Spare()
-	c.visitor.SkippedAhead(c.now())
+	c.client.SkippedAhead(c.now())
 	c.writer.After(func(err error) {
-		if err == nil && !slices.ContainsFunc(c.store.Unapplied(), func(w store.Waiver) bool { return w.Floor == floor }) {
+		if err == nil && !slices.ContainsFunc(c.store.Unapplied(), func(w store.SkipMarker) bool { return w.Floor == floor }) {
 			err = errSkipDropped
 		}
 		done(err)
@@ -115,7 +115,7 @@ func (c *Channel) spareFromSkip(page *preview.Reply) bool {
 	})
 	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) > 0 {
 		// The skip's cut need not cover what they follow.
-		c.store.Waive(store.Waiver{Reason: store.Previewed, Gaps: gaps, LateUnder: gaps[len(gaps)-1].Height})
+		c.store.AddSkipMarker(store.SkipMarker{Reason: store.Previewed, Gaps: gaps, LateUnder: gaps[len(gaps)-1].Height})
 	}
 	return true
 }
@@ -124,7 +124,7 @@ func (c *Channel) spareFromSkip(page *preview.Reply) bool {
 // skipped, and their answers must not get into the log first.
 func (c *Channel) logOwnUnder(height uint64) {
 	for _, b := range slices.Collect(c.outbox.Unlogged) {
-		if b.ID.Height < height && c.horizon.IgnoresCites(b) { // if it is parked, it still waits for what is now skipped
+		if b.ID.Height < height && c.watermark.IgnoresCites(b) { // if it is parked, it still waits for what is now skipped
 			c.graph.Unpark(b.ID)
 		}
 		if b.ID.Height < height && !c.holds(b.ID) {
@@ -136,26 +136,26 @@ func (c *Channel) logOwnUnder(height uint64) {
 // resumeSkip is for a start, which may have come between the commit of a skip and that of those messages.
 func (c *Channel) resumeSkip() {
 	if slices.ContainsFunc(c.store.Gaps(), c.store.SkippedOver) {
-		c.logOwnUnder(c.store.Waived().SkipUnder)
+		c.logOwnUnder(c.store.SkipState().SkipUnder)
 	}
 }
 
-// withRestOfSkip returns the next waiver, and the one after it if the two are a skip. Nothing may be delivered between those:
+// withRestOfSkip returns the next skip marker, and the one after it if the two are a skip. Nothing may be delivered between those:
 // the first gives up previewed messages, and only the second has the cut that marks their ancestors late.
-func (c *Channel) withRestOfSkip(next store.Waiver) []store.Waiver {
+func (c *Channel) withRestOfSkip(next store.SkipMarker) []store.SkipMarker {
 	if all := c.store.Unapplied(); next.Reason == store.Previewed && len(all) > 1 && all[1].Reason == store.SkippedAhead {
 		return all[:2]
 	}
-	return []store.Waiver{next}
+	return []store.SkipMarker{next}
 }
 
-// skippedAhead follows each waiver that takes effect.
-func (c *Channel) skippedAhead(w store.Waiver) {
+// skippedAhead follows each skip marker that takes effect.
+func (c *Channel) skippedAhead(w store.SkipMarker) {
 	if !w.Reason.OfSkip() {
 		return
 	}
-	if c.logOwnUnder(w.Floor); c.visitor != nil {
-		c.visitor.SkippedAhead(c.now())
+	if c.logOwnUnder(w.Floor); c.client != nil {
+		c.client.SkippedAhead(c.now())
 	}
 }
 
@@ -169,8 +169,8 @@ func (c *Channel) considerSkipping(now mono.Time) {
 	if limit <= 0 || c.stopCheck != nil || now < c.checkAt || !c.Awake() || c.checkSkip() != nil || c.settings.Departing {
 		return
 	}
-	head, lacks := c.visitor.HighestLacked()
-	top := max(c.store.Top(), c.store.Waived().SkipUnder)
+	head, lacks := c.client.HighestLacked()
+	top := max(c.store.Top(), c.store.SkipState().SkipUnder)
 	if !lacks || head.Height <= top || head.Height-top <= uint64(limit/wire.MaxMessages) { // a bundle is at least one height
 		return
 	}

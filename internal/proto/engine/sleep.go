@@ -35,7 +35,7 @@ func (n *Node) Asleep() bool { return n.asleep }
 
 // SetPaused takes the channel off the network, or puts it back. The next commit makes that durable.
 func (c *Channel) SetPaused(now mono.Time, paused bool) {
-	c.guest.SetPaused(paused)
+	c.fleetClient.SetPaused(paused)
 	c.woken = c.woken && !paused
 	c.node.connect(now)
 	c.emit(Event{Kind: StatusChanged})
@@ -115,8 +115,8 @@ func (n *Node) lostTouch(now mono.Time) {
 }
 
 func (c *Channel) lostTouch(now mono.Time) {
-	if c.syncer.LostTouch(now); c.visitor != nil && c.Awake() {
-		c.visitor.LostTouch(now)
+	if c.syncer.LostTouch(now); c.client != nil && c.Awake() {
+		c.client.LostTouch(now)
 		c.planner.Reset(now)
 	}
 	c.touch()

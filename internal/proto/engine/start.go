@@ -8,12 +8,12 @@ import "time"
 // its keepers. A newcomer that wakes catches up through those first. On a bad line, and above all in a tunnel, the traffic of a dozen new links
 // would delay the keepers' answers until the wake is over.
 func (c *Channel) linksToJoin() bool {
-	return c.settings.Joining && (c.visitor == nil || c.visitor.Current() && !c.entered || c.visitor.Refusal() != 0)
+	return c.settings.Joining && (c.client == nil || c.client.Current() && !c.entered || c.client.Refusal() != 0)
 }
 
 func (s *services) ChoosingStart() bool { return (*Channel)(s).choosingStart() }
 
-func (s *services) SinceJoining() time.Duration { return (*historian)(s).SinceJoining() }
+func (s *services) SinceJoining() time.Duration { return (*historyHost)(s).SinceJoining() }
 
 func (s *services) StartFromKeepers(cuts [][]byte, reached uint64) {
 	s.history.StartFromKeepers(s.Now(), cuts, reached)

@@ -8,15 +8,15 @@ const linkAnyway = 4
 
 // revisitInTunnel has a member begin its visit again when its tunnel has opened.
 //
-// On a slow line a tunnel takes longer to open than a visitor waits for its keepers. The member has then turned to the mesh
+// On a slow line a tunnel takes longer to open than a client waits for its keepers. The member has then turned to the mesh
 // only because none of its packets could leave. If it stayed there, the traffic of its new links would queue in the tunnel
 // in front of the keepers' answers, and a short wake would end before those came.
 func (c *Channel) revisitInTunnel(now mono.Time) {
-	if c.node.mesh.Stall() == 0 || c.visitor == nil || !c.Awake() {
+	if c.node.mesh.Stall() == 0 || c.client == nil || !c.Awake() {
 		return
 	}
-	gaveUpEarly := !c.onVisit && c.wokeAt != 0 && now.Sub(c.wokeAt) < longestVisit && len(c.peers()) == 0 && c.visitor.Stuck()
-	c.visitor.Restart(now)
+	gaveUpEarly := !c.onVisit && c.wokeAt != 0 && now.Sub(c.wokeAt) < longestVisit && len(c.peers()) == 0 && c.client.Stuck()
+	c.client.Restart(now)
 	if !gaveUpEarly || c.appStays || c.needsMesh() {
 		return
 	}

@@ -4,7 +4,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/housekeeping"
+	"kestrel.example/skein/internal/proto/member/channelfiles"
 )
 
 // This file has what a keeper needs of a node that was opened with [Config.OnDemand].
@@ -15,7 +15,7 @@ func (n *Node) Unopened() []wire.ChannelID { return n.folder.Unopened() }
 // OpenRest has jobs open them. Done gets each, or nil for one that is set aside, as are those that check refuses.
 // Until then the caller must not join that channel.
 func (n *Node) OpenRest(check func(*Settings) error, done func(wire.ChannelID, *Channel)) {
-	n.folder.OpenRest(&n.jobs, housekeeping.Opened{Check: check, Done: func(_ mono.Time, opened []folder.Files, aside []wire.ChannelID) {
+	n.folder.OpenRest(&n.jobs, channelfiles.Opened{Check: check, Done: func(_ mono.Time, opened []folder.Files, aside []wire.ChannelID) {
 		for _, id := range aside {
 			done(id, nil)
 		}

@@ -2,8 +2,8 @@ package engine
 
 import (
 	"kestrel.example/skein/internal/base/mono"
-	"kestrel.example/skein/internal/proto/progress"
-	"kestrel.example/skein/internal/proto/reconcile"
+	"kestrel.example/skein/internal/proto/member/progress"
+	"kestrel.example/skein/internal/proto/member/reconcile"
 )
 
 // freshness is what the app was last told of its connection, and when that was looked at.
@@ -23,8 +23,8 @@ type connection struct {
 
 func (c *Channel) connection() connection {
 	s := connection{synced: c.upToDate()}
-	s.online = s.synced || len(c.peers()) > 0 || c.visitor.InTouch()
-	if _, lacks := c.visitor.HighestLacked(); lacks && !s.synced {
+	s.online = s.synced || len(c.peers()) > 0 || c.client.InTouch()
+	if _, lacks := c.client.HighestLacked(); lacks && !s.synced {
 		s.behindKeepers = c.Pulling() || len(c.missing()) == 0 // what waits for a missing message is not on its way
 	}
 	return s
@@ -32,16 +32,16 @@ func (c *Channel) connection() connection {
 
 // messagesBehindKeepers estimates the messages between the log and the keepers' heads, while it lacks one of those.
 func (c *Channel) messagesBehindKeepers() int {
-	head, _ := c.visitor.HighestLacked()
+	head, _ := c.client.HighestLacked()
 	return max(1, c.scale.Messages(c.bundlesUpTo(head.Height)))
 }
 
 func (c *Channel) measurePull() {
-	if c.visitor == nil {
+	if c.client == nil {
 		return
 	}
 	pull, now := &c.freshness.pull, c.now()
-	if head, coming := c.visitor.News(); !coming {
+	if head, coming := c.client.News(); !coming {
 		*pull = progress.Pull{}
 	} else if pull.Measure(now, head, c.held.Satisfied); !pull.Slow(now) {
 		c.planUpkeep(pull.DueAt().Sub(now))
@@ -52,7 +52,7 @@ func (c *Channel) measurePull() {
 func (c *Channel) upToDate() bool { return c.assuredByKeepers() || c.assuredByNeighbours() }
 
 func (c *Channel) assuredByKeepers() bool {
-	return c.visitor != nil && c.visitor.Current() && !c.visitor.LacksUnkept() && !c.choosingStart() && !c.rejudging() &&
+	return c.client != nil && c.client.Current() && !c.client.LacksUnkept() && !c.choosingStart() && !c.rejudging() &&
 		c.phase() == phaseLive && !c.freshness.pull.Slow(c.now()) && c.unhindered()
 }
 

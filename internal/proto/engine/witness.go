@@ -6,7 +6,7 @@ import "kestrel.example/skein/internal/base/mono"
 func (c *Channel) IsWitness(now mono.Time) bool { return c.syncer.Witness(now) }
 
 // LacksUnkept reports whether the member lacks a message that its keepers have named and could not take.
-func (c *Channel) LacksUnkept() bool { return c.visitor != nil && c.visitor.LacksUnkept() }
+func (c *Channel) LacksUnkept() bool { return c.client != nil && c.client.LacksUnkept() }
 
 // LinkKeeper dials the keepers that the member has no link to, and reports whether it compares its joins with one.
 func (c *Channel) LinkKeeper(now mono.Time) bool {

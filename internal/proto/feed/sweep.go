@@ -10,7 +10,7 @@ import (
 )
 
 // A keeper's server may have thousands of streams, and is ticked hundreds of times a second: for each step of a walk, and for all
-// else that is due at its desk. So it sweeps through all streams only when they may have something to send.
+// else that is due at its handler. So it sweeps through all streams only when they may have something to send.
 
 // A server with manyStreams does so at least every sweepEvery while it is ticked, to end the reads that may not go on.
 const manyStreams, sweepEvery = 128, 100 * time.Millisecond

@@ -16,8 +16,8 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
 	"kestrel.example/skein/internal/unmet"
 )
 
@@ -179,7 +179,7 @@ func TestANewcomerAttachesOnlyTheFleetThatItsInviteMeans(t *testing.T) {
 	}
 }
 
-func TestKeepersThatHaveLostTheChannelTellTheirVisitors(t *testing.T) {
+func TestKeepersThatHaveLostTheChannelTellTheirClients(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)

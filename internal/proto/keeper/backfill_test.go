@@ -15,7 +15,7 @@ import (
 func trimmedHole(w *world, policy fleet.Policy) (ann, cay member) {
 	w.change(func(l *fleet.List) { l.Policy = policy })
 	cay = w.join(1)
-	ann = guestOf(cay, engine.Settings{})
+	ann = fleetClientOf(cay, engine.Settings{})
 	ann.configure(func(s *engine.Settings) { s.RetainBytes = 50_000 })
 	for range 100 {
 		id := cay.send(strings.Repeat("a", 10_000))
@@ -72,7 +72,7 @@ func TestOldHistoryDoesNotPassAQuota(t *testing.T) {
 	}
 }
 
-func TestAVisitorHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
+func TestAClientHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann, bob, cat := w.attached(1), w.attached(1), w.attached(1)
@@ -101,14 +101,14 @@ func TestAVisitorHearsOfAHeadThatWasTrimmedBeforeAnyKeeperHadIt(t *testing.T) {
 	t.Error("Bob is not told")
 }
 
-func TestAVisitorAnswersAMemberThatHasNotHeardOfTheFleet(t *testing.T) {
+func TestAClientAnswersAMemberThatHasNotHeardOfTheFleet(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	id := ann.keep("welcome")
 	w.run(time.Minute)
 	w.sleep(ann)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	for range 10 {
 		w.sleep(bob)
 		bob.wakeUp(false)

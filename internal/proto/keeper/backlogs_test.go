@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // sleeperWithBacklog returns a follower that is asleep and lacks 200 KB up to last, and the mirrors that it prefers to the seats.
@@ -40,7 +40,7 @@ func sleeperWithBacklog(t *testing.T) (w *world, sleeper member, choices []*node
 func (m member) ranksBeforeSeats(mirrors []*node) (ranked []*node) {
 	w, key := m.phone.w, m.phone.Key()
 	seats, keepers := w.list.Seats(secret(1).Channel()), slices.Clone(w.list.Keepers)
-	visit.SortByAffinity(keepers, key[:])
+	rpc.SortByAffinity(keepers, key[:])
 	for _, k := range keepers {
 		if slices.Contains(seats[1:], k) {
 			break

@@ -47,8 +47,8 @@ func (k *Keeper) halfAttached(c *kept) bool {
 	if c.owned || c.End().Index > 0 || k.seats.Replicated(c.ID()) {
 		return false
 	}
-	roll := c.Settings().Roll
-	return len(roll.Members) == 0 && !roll.Crowd
+	memberList := c.Settings().MemberList
+	return len(memberList.Members) == 0 && !memberList.Crowd
 }
 
 func (k *Keeper) review(now mono.Time, c *kept) {

@@ -1,11 +1,11 @@
 package keeper
 
-import "kestrel.example/skein/internal/proto/visit"
+import "kestrel.example/skein/internal/proto/feed/rpc"
 
 // Standings implements engine.Keeper.
-func (k *Keeper) Standings() visit.Standings {
-	return visit.Standings{List: k.List().Number, Views: k.seats.ReadyViews()}
+func (k *Keeper) Standings() rpc.Standings {
+	return rpc.Standings{List: k.List().Number, Views: k.seats.ReadyViews()}
 }
 
 // Leases implements engine.Keeper.
-func (k *Keeper) Leases() visit.Leases { return k.seats.InformedUntil() }
+func (k *Keeper) Leases() rpc.Leases { return k.seats.InformedUntil() }

@@ -8,8 +8,8 @@ import (
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/annex"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/shared/metadata"
 )
 
 // kept is a channel that was admitted.
@@ -18,9 +18,9 @@ type kept struct {
 	*engine.Channel
 	tenant
 	wallet
-	annex annex.Annex
-	owned bool
-	bars  bars
+	metadata metadata.Metadata
+	owned    bool
+	bars     bars
 	// listed is true while it is among those to review.
 	listed bool
 	// handover is in use while the keeper is off the list.
@@ -61,7 +61,7 @@ func (k *Keeper) opened(now mono.Time, c *kept) {
 	settings := c.Settings()
 	ticket, _ := fleet.ParseTicket(settings.Ticket) // admitting the channel has checked it
 	c.passes = best(k.List().Policy, append(k.quotas.openAll(ticket.Token, ticket.Spare), k.quotas.openAll(settings.Spares...)...))
-	c.annex = slices.Concat(annex.Annex{passesPart{&c.wallet, k, c}}, c.Hosted().Parts(), annex.Annex{movePart{k, c}})
+	c.metadata = slices.Concat(metadata.Metadata{passesPart{&c.wallet, k, c}}, c.Hosted().Parts(), metadata.Metadata{movePart{k, c}})
 	c.owned = settings.Owned != nil
 	k.review(now, c)
 	k.follow(now, c)
@@ -82,7 +82,7 @@ func (k *Keeper) forget(id wire.ChannelID) {
 }
 
 // conform gives settings the retention of the list, and reports whether that changed them. A former keeper
-// would otherwise hand on only to heirs that keep as much as its old settings say.
+// would otherwise hand on only to successors that keep as much as its old settings say.
 func (k *Keeper) conform(s *engine.Settings) (changed bool) {
 	policy, departing := k.List().Policy, s.Departing && !k.seats.Seated(s.Secret.Channel())
 	changed = s.Departing != departing || s.RetainBytes != policy.RetainBytes || s.RetainAge != policy.RetainAge
@@ -93,7 +93,7 @@ func (k *Keeper) conform(s *engine.Settings) (changed bool) {
 // follow brings an open channel in line with the list.
 func (k *Keeper) follow(now mono.Time, c *kept) {
 	c.handover.stop()
-	c.handover = handover{} // its heirs may have lost their seats
+	c.handover = handover{} // its successors may have lost their seats
 	c.ShowFleet()
 	if settings := c.Settings(); k.conform(&settings) {
 		k.node.Join(now, settings, func(*engine.Channel, error) {})

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // farBehind returns a sleeping member of a large channel that has missed a megabyte, and the member that wrote it. No
@@ -143,7 +143,7 @@ func TestAnEarlyConfirmationOutlastsTheFleetsLoss(t *testing.T) {
 	}
 	w.run(8 * time.Second)
 	for _, k := range w.keepers {
-		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+		k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 	}
 	w.run(3 * time.Second)
 	ann.blink()

@@ -8,7 +8,7 @@ import (
 
 func (h *host) Damaged(id wire.ChannelID) []wire.ID { return h.channels[id].damage() }
 
-// damage is [seat.Host.Damaged].
+// damage is [replica.Host.Damaged].
 func (c *kept) damage() []wire.ID {
 	ids := c.Damaged()
 	if c.Mending() {

@@ -10,9 +10,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 func TestEachEndpointHasItsOwnRetries(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 var wordSeeds = flag.Uint64("word-seeds", 60, "how many sequences of calls on pushes to draw")

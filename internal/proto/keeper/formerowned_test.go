@@ -11,8 +11,8 @@ import (
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/keeper"
-	"kestrel.example/skein/internal/proto/policy"
 )
 
 // replaceLast has a new keeper take the place of the third, which must be down.
@@ -60,7 +60,7 @@ func TestAReplacedKeeperHandsOnAnOwnedChannel(t *testing.T) {
 				raws = append(raws, ancestry(w.mod, id, spam)...)
 			}
 			held := former.Channel(w.mod.ID())
-			for _, r := range must(w.mod.Policy()).Papers(wire.KeyOf(spammer.phone.key)) {
+			for _, r := range must(w.mod.Policy()).Credentials(wire.KeyOf(spammer.phone.key)) {
 				held.Hosted().Parts()[r.Tier()].Take([][]byte{r.Raw})
 			}
 			held.TakeFromSibling(wire.Key{}, raws)

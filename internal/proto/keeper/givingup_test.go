@@ -30,7 +30,7 @@ func TestASyncThatAGiveUpEndsCoversWhatThatReleases(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	ann.keep("welcome")
 	w.run(time.Minute)
 	w.sleep(bob)

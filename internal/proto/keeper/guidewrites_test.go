@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 func TestAFollowerStoresMirrorsThatComeOneByOneInOneWrite(t *testing.T) {
@@ -13,7 +13,7 @@ func TestAFollowerStoresMirrorsThatComeOneByOneInOneWrite(t *testing.T) {
 	spares := w.addSpares(5, 4*followerMbit)
 	ann := w.followers(2)[0]
 	w.run(time.Minute)
-	stored := func() int { return len(visit.ParseGuide(ann.Settings().Fleet.Guide).Servers.Of(w.list)) }
+	stored := func() int { return len(rpc.ParseGuide(ann.Settings().Fleet.Guide).Servers.Of(w.list)) }
 	first, seen := stored(), map[int]bool{}
 	for range 32 {
 		w.invited(1).phone.SetFollowFrom(1)

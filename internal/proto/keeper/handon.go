@@ -28,8 +28,8 @@ const (
 
 // handover is the state of one channel that is being handed on.
 type handover struct {
-	// heirs holds the keepers at which a walk has been clean.
-	heirs []wire.Key
+	// successors holds the keepers at which a walk has been clean.
+	successors []wire.Key
 	// seat is that of the keeper for the next walk, which begins at nextAt.
 	seat   int
 	nextAt mono.Time
@@ -93,12 +93,12 @@ func (h *handover) stop() {
 
 func (k *Keeper) beginWalk(now mono.Time, c *kept) {
 	h, seats := &c.handover, k.List().Seats(c.ID())
-	if len(h.heirs) >= fleet.Quorum {
+	if len(h.successors) >= fleet.Quorum {
 		h.nextAt = now.Add(offerTimeout)
 		k.node.Leave(now, c.ID(), func(error) {}) // the node reports a failing disk
 		return
 	}
-	for slices.Contains(h.heirs, seats[h.seat].Key) {
+	for slices.Contains(h.successors, seats[h.seat].Key) {
 		h.seat = (h.seat + 1) % fleet.Seats
 	}
 	h.walk = &walk{to: seats[h.seat], records: c.Guard().StandingRecords()}
@@ -111,7 +111,7 @@ func (k *Keeper) endWalk(now mono.Time, c *kept, complete bool) {
 	h.stop()
 	h.pause = min(max(h.pause+h.pause/2, shortestPause), longestPause)
 	if complete && w.sent == 0 && !w.unsettled {
-		h.heirs, h.pause = append(h.heirs, w.to.Key), 0
+		h.successors, h.pause = append(h.successors, w.to.Key), 0
 	} else if complete && w.sent != h.sent[h.seat] {
 		h.sent[h.seat], h.pause = w.sent, shortestPause
 	}

@@ -8,7 +8,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // loses returns a hold that spoils the node's packets of sessions, or all its others.
@@ -46,7 +46,7 @@ func TestAFormerKeeperHandsOnThoughTheRetentionChanges(t *testing.T) {
 					next := w.list.Next()
 					next.Policy.RetainAge = ages[1]
 					must(0, next.Sign(operator))
-					former.keeper.Serve(w.now, next.Fleet, seat.PublishRequest(next))
+					former.keeper.Serve(w.now, next.Fleet, replica.PublishRequest(next))
 					w.run(time.Minute)
 				}
 				w.change(func(l *fleet.List) { l.Policy.RetainAge = ages[1] })
@@ -78,7 +78,7 @@ func TestAFormerKeeperLetsGoOfWhatTheOthersHaveTrimmed(t *testing.T) {
 	w.within(time.Minute, "the handing on", func() bool { return len(former.Channels()) == 0 })
 }
 
-// The hole lies under the former keeper's head, and above more expired history than one bequest names.
+// The hole lies under the former keeper's head, and above more expired history than one successor query names.
 func TestAFormerKeeperHandsOnTheLastCopyOfAHole(t *testing.T) {
 	t.Parallel()
 	for _, expired := range []int{1, 100} {

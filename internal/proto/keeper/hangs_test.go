@@ -34,7 +34,7 @@ func TestAHalfSentMessageThatWasDiscardedDoesNotBlockARejoin(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	bob := w.join(1)
-	ann := guestOf(bob, engine.Settings{})
+	ann := fleetClientOf(bob, engine.Settings{})
 	ann.send("hello")
 	w.run(15 * time.Second)
 	w.hold = func(p packet) bool { return p.from == ann.phone.addr && len(p.data) > 500 }
@@ -83,7 +83,7 @@ func TestALinkedMemberIsToldOfARefusalAtOnce(t *testing.T) {
 	w.within(100*time.Millisecond, "the event", func() bool { return told })
 }
 
-func TestAMemberThatIsBannedWhileAwayStaysOnTheRoll(t *testing.T) {
+func TestAMemberThatIsBannedWhileAwayStaysOnTheMemberList(t *testing.T) {
 	t.Parallel()
 	w := newOwnedWorld(t)
 	bob, cat := w.enter(w.newNode()), w.enter(w.newNode())

@@ -158,7 +158,7 @@ func skippedHole(w *world) (holder member, ids []wire.ID) {
 	return bob, ids
 }
 
-func TestAVisitorFillsTheKeepersHoles(t *testing.T) {
+func TestAClientFillsTheKeepersHoles(t *testing.T) {
 	t.Parallel()
 	for _, age := range []time.Duration{0, time.Hour} {
 		w := newWorld(t)
@@ -263,7 +263,7 @@ func TestKeepersPassAGapThatHoldsUpOnlyAPackedCopy(t *testing.T) {
 	}
 }
 
-func TestAVisitorHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
+func TestAClientHearsOfAnExpiredSideBranchFromRefilledKeepers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann, bob := w.attached(1), w.attached(1)

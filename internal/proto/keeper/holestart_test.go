@@ -25,7 +25,7 @@ func TestAKeepersHoleIsNoPartOfANewcomersStart(t *testing.T) {
 	photo := wire.NewSolo(ann.ID(), w.newNode().key, wire.Nonce{1}, []wire.ID{welcome}, []byte("photo"))
 	for _, k := range w.keepers {
 		log := must(folder.OnDisk(k.disk, wire.Direct{}, ann.ID()))
-		log.Waive(store.Waiver{Gaps: []wire.ID{photo.ID}, LateUnder: photo.ID.Height + 1})
+		log.AddSkipMarker(store.SkipMarker{Gaps: []wire.ID{photo.ID}, LateUnder: photo.ID.Height + 1})
 		must(0, log.Flush())
 		must(0, log.Close())
 		k.start()

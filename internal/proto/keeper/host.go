@@ -10,9 +10,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/annex"
-	"kestrel.example/skein/internal/proto/push"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/feed/push"
+	"kestrel.example/skein/internal/proto/keeper/replica"
+	"kestrel.example/skein/internal/proto/shared/metadata"
 )
 
 // mostWanted is how many IDs one want names.
@@ -27,7 +27,7 @@ func (h *host) Call(to fleet.Keeper, request []byte, done func(mono.Time, []byte
 
 func (h *host) Redial(to fleet.Keeper) { h.node.Redial(session.Server(to)) }
 
-func (h *host) Save(r seat.Record, done func(mono.Time, error)) {
+func (h *host) Save(r replica.Record, done func(mono.Time, error)) {
 	h.node.InCommit(func() error { return save(h.config.FS, r) }, func(err error) { done(h.node.Now(), err) })
 }
 
@@ -54,7 +54,7 @@ func (h *host) Open(raw []byte) {
 	}
 }
 
-func (h *host) Annex(id wire.ChannelID) annex.Annex { return h.channels[id].annex }
+func (h *host) Metadata(id wire.ChannelID) metadata.Metadata { return h.channels[id].metadata }
 
 // AskRecords also links to a sibling whose answer is not whole, since a long record may keep it from ever being so.
 func (h *host) AskRecords(id wire.ChannelID, from fleet.Keeper, done func(whole bool)) (cancel func()) {
@@ -67,7 +67,7 @@ func (h *host) AskRecords(id wire.ChannelID, from fleet.Keeper, done func(whole 
 	})
 }
 
-func (h *host) Want(id wire.ChannelID, heads []wire.ID) seat.Want {
+func (h *host) Want(id wire.ChannelID, heads []wire.ID) replica.Want {
 	c := h.channels[id]
 	top, lacking := c.Lacking(heads)
 	// What is parked and waits for no bundle may wait for a void pass, which only a link brings. Wants in vain lead to one.
@@ -75,10 +75,10 @@ func (h *host) Want(id wire.ChannelID, heads []wire.ID) seat.Want {
 		logged := c.Hosted().LogHeads()
 		lacking = slices.DeleteFunc(slices.Clone(heads), func(head wire.ID) bool { return c.Had(head) || slices.Contains(logged, head) })
 	}
-	return seat.Want{Channel: id, Above: top, IDs: lacking[:min(len(lacking), mostWanted)]}
+	return replica.Want{Channel: id, Above: top, IDs: lacking[:min(len(lacking), mostWanted)]}
 }
 
-func (h *host) Supply(w seat.Want, bytes int) (bundles [][]byte, expired []wire.ID) {
+func (h *host) Supply(w replica.Want, bytes int) (bundles [][]byte, expired []wire.ID) {
 	for _, id := range w.IDs {
 		if h.channels[w.Channel].Expired(id) {
 			expired = append(expired, id)
@@ -88,7 +88,7 @@ func (h *host) Supply(w seat.Want, bytes int) (bundles [][]byte, expired []wire.
 }
 
 // bundlesFor gives nothing if that is more than it may, since none of the newest part could be delivered.
-func (h *host) bundlesFor(w seat.Want, bytes int) (raws [][]byte) {
+func (h *host) bundlesFor(w replica.Want, bytes int) (raws [][]byte) {
 	var bundles []*wire.Bundle
 	seen := map[wire.ID]bool{}
 	for queue := w.IDs; len(queue) > 0; queue = queue[1:] {
@@ -152,9 +152,9 @@ func (k *Keeper) countFull() (full int) {
 	return full
 }
 
-func (h *host) Usage() seat.Usage {
+func (h *host) Usage() replica.Usage {
 	k := (*Keeper)(h)
-	usage := seat.Usage{Channels: len(k.channels) + k.seats.UnopenedCount(), Bytes: k.quotas.bytes + k.quotas.past, Accounts: k.quotas.byAccount()}
+	usage := replica.Usage{Channels: len(k.channels) + k.seats.UnopenedCount(), Bytes: k.quotas.bytes + k.quotas.past, Accounts: k.quotas.byAccount()}
 	unreadable := func(id wire.ChannelID, err error) {
 		usage.Broken, usage.Unreadable = usage.Broken+1, fmt.Sprintf("channel %v: %v", id, err)
 	}

@@ -105,10 +105,10 @@ func TestDrainedKeeperDeletesItsCopyAndForwardsPhones(t *testing.T) {
 	id := ann.keep("hello")
 	ann.phone.Sleep(w.now)
 	for _, k := range old {
-		heir := w.newKeeper()
-		heir.start()
-		w.change(func(l *fleet.List) { l.Add(heir.listed()) })
-		w.within(5*time.Second, "the addition", heir.ready)
+		successor := w.newKeeper()
+		successor.start()
+		w.change(func(l *fleet.List) { l.Add(successor.listed()) })
+		w.within(5*time.Second, "the addition", successor.ready)
 		w.change(func(l *fleet.List) { must(0, l.Drain(k.Key())) })
 		w.run(3 * time.Second)
 		w.within(10*time.Second, "the drain", func() bool { return k.keeper.Status(w.now).Channels == 0 })
@@ -162,9 +162,9 @@ func TestRecoveryDoesNotWaitForAReplacedKeeper(t *testing.T) {
 		if ann.phone.Node = nil; !runsOn {
 			old.Node = nil
 		}
-		heir := w.newKeeper()
-		heir.start()
-		w.change(func(l *fleet.List) { must(0, l.Replace(old.listed().Key, heir.listed())) })
+		successor := w.newKeeper()
+		successor.start()
+		w.change(func(l *fleet.List) { must(0, l.Replace(old.listed().Key, successor.listed())) })
 		if w.run(10 * time.Second); runsOn && len(old.Channels()) > 0 {
 			t.Error("the replaced keeper still has the channel")
 		}
@@ -198,9 +198,9 @@ func TestAKeeperThatHandsOnManyChannelsTakesNewOnesMeanwhile(t *testing.T) {
 		_ = w.keepers[0].keeper.AdmitTicket(fleet.Ticket{Secret: wire.Secret{0, byte(room), byte(room >> 8)}.With(wire.Sealed), Token: token})
 	}
 	w.run(5 * time.Second)
-	heir := w.newKeeper()
-	heir.start()
-	w.change(func(l *fleet.List) { l.Add(heir.listed()) })
+	successor := w.newKeeper()
+	successor.start()
+	w.change(func(l *fleet.List) { l.Add(successor.listed()) })
 	for room := range byte(30) {
 		m, began := w.join(1+room), w.now
 		if must(0, m.attach(w.pass(fleet.Admission{Account: "app"}))); w.now.Sub(began) > 500*time.Millisecond {
@@ -209,12 +209,12 @@ func TestAKeeperThatHandsOnManyChannelsTakesNewOnesMeanwhile(t *testing.T) {
 		m.phone.Node = nil
 	}
 	w.run(10 * time.Second)
-	w.change(func(l *fleet.List) { must(0, l.Drain(heir.Key())) })
+	w.change(func(l *fleet.List) { must(0, l.Drain(successor.Key())) })
 	w.within(time.Minute, "the drain", func() bool {
 		if slices.ContainsFunc(w.keepers[0].Channels(), func(c *engine.Channel) bool { return c.Recovering() != "" }) {
 			t.Fatal("a keeper recovers in a channel that it has had before")
 		}
-		return len(heir.Channels()) == 0
+		return len(successor.Channels()) == 0
 	})
 }
 

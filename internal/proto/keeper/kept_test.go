@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 func TestAMessageStaysKeptOnceTheKeepersPassALaterGap(t *testing.T) {
@@ -69,7 +69,7 @@ func TestKeptEndsOnceAMemberLearnsOfALoss(t *testing.T) {
 		}
 		w.run(8 * time.Second)
 		for _, k := range w.keepers {
-			k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+			k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 		}
 		if w.run(3 * time.Second); looks {
 			if ann.blink(); ann.Kept(id) {

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // subscribeOffline leaves the member cut off, and owing those subscriptions.
@@ -234,7 +234,7 @@ func TestARejoinKeepsWhatAFarewellKnewOfAnOlderSubscription(t *testing.T) {
 			must(0, bob.subscribe("new"))
 		}
 		bob.throwAway()
-		if owed := folder.LoadFarewells(bob.phone.disk, time.Time{}); len(owed) != 1 || owed[0].Heir != fleet.SumOf("bob") || !owed[0].Known {
+		if owed := folder.LoadFarewells(bob.phone.disk, time.Time{}); len(owed) != 1 || owed[0].Successor != fleet.SumOf("bob") || !owed[0].Known {
 			t.Errorf("subscribed: %v, and %d farewells do not name it", subscribes, len(owed))
 		}
 	}

@@ -12,7 +12,7 @@ func TestNewKeepersNameAnExpiredHeadOnceRetentionIsLifted(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	ann.keep("welcome")
 	w.run(20 * time.Second)
 	w.sleep(bob)

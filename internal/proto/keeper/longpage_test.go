@@ -9,18 +9,18 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// A visitor sends a long page to one keeper at a time, and its key decides which is first.
-func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testing.T) {
+// A client sends a long page to one keeper at a time, and its key decides which is first.
+func TestAClientsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	var visitors [fleet.Seats]*member
+	var clients [fleet.Seats]*member
 	for found := 0; found < fleet.Seats; {
 		m := w.attached(1)
 		w.run(5 * time.Second)
 		m.phone.Sleep(w.now)
-		if seat := m.phone.Key()[0] % fleet.Seats; visitors[seat] == nil {
-			visitors[seat], found = &m, found+1
+		if seat := m.phone.Key()[0] % fleet.Seats; clients[seat] == nil {
+			clients[seat], found = &m, found+1
 		}
 	}
 	chatUntil := func(done func() bool) time.Duration {
@@ -31,7 +31,7 @@ func TestAVisitorsBacklogIsSoonKeptInABusyChannelWhicheverKeeperGetsIt(t *testin
 		return w.now.Sub(began)
 	}
 	chatUntil(func() bool { return false })
-	for seat, m := range visitors {
+	for seat, m := range clients {
 		m.phone.Wake(w.now) // its first wake would link
 		ticket := m.Sync(w.now)
 		chatUntil(func() bool { return m.SyncedByKeepers(ticket) })

@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // redactMany has the moderator redact so many posts that nobody has written.

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // Only a neighbour names the head, so no look waits for it.
@@ -24,7 +24,7 @@ func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
 			w := newWorld(t)
 			ann := w.attached(1)
 			ann.configure(func(s *engine.Settings) { s.RetainAge = time.Second })
-			bob, cay := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{RetainAge: time.Second})
+			bob, cay := fleetClientOf(ann, engine.Settings{}), fleetClientOf(ann, engine.Settings{RetainAge: time.Second})
 			ann.keep("welcome")
 			w.run(time.Second)
 			w.sleep(bob)
@@ -47,12 +47,12 @@ func TestBriefWakesAddUpToASearchForAHeadThatKeepersCannotTake(t *testing.T) {
 	}
 }
 
-func TestVisitorsAreToldOfATrimmedHeadUnderTheKeepersFloor(t *testing.T) {
+func TestClientsAreToldOfATrimmedHeadUnderTheKeepersFloor(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	short := engine.Settings{RetainAge: time.Second}
-	bob, cay := guestOf(ann, short), guestOf(ann, short)
+	bob, cay := fleetClientOf(ann, short), fleetClientOf(ann, short)
 	apart := func(n netip.AddrPort) bool { return n == bob.phone.addr || n == cay.phone.addr }
 	w.drop(func(p packet) bool { return apart(p.from) != apart(p.to) })
 	head := cay.send("soon trimmed")
@@ -77,7 +77,7 @@ func TestAHeadIsGivenAgainAfterALoss(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	w.run(time.Minute)
 	w.sleep(ann, bob)
 	head := wire.NewSolo(ann.ID(), w.newNode().key, wire.Nonce{1}, nil, nil)
@@ -98,6 +98,6 @@ func (w *world) loseAll() {
 	}
 	w.run(8 * time.Second)
 	for _, k := range w.keepers {
-		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+		k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 	}
 }

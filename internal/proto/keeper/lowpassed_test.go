@@ -9,20 +9,20 @@ import (
 )
 
 // Cay is behind, so her photo lies under the newcomers' starts. If there are three, each takes the others' doubt for a sign of old history.
-func TestAVisitorFromNowGetsALateMessageUnderItsStart(t *testing.T) {
+func TestAClientFromNowGetsALateMessageUnderItsStart(t *testing.T) {
 	t.Parallel()
 	for _, newcomers := range []int{1, 3} {
 		warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 			cay := w.attached(1)
 			cay.keep("welcome")
-			ann := guestOf(cay, engine.Settings{GiveUpAfter: time.Second})
+			ann := fleetClientOf(cay, engine.Settings{GiveUpAfter: time.Second})
 			cay.phone.Node = nil
 			for range 20 {
 				ann.keep("old news")
 			}
 			var readers []member
 			for range newcomers {
-				readers = append(readers, guestOf(ann, engine.Settings{FromNow: true, GiveUpAfter: time.Second}))
+				readers = append(readers, fleetClientOf(ann, engine.Settings{FromNow: true, GiveUpAfter: time.Second}))
 			}
 			bob := readers[0]
 			ann.keep("hello")

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/mention"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // mentionCrowds sends more tags than a keeper remembers.

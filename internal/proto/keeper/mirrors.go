@@ -3,7 +3,7 @@ package keeper
 import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/mirror"
+	"kestrel.example/skein/internal/proto/keeper/mirror"
 )
 
 // This file connects the keeper to package mirror.

@@ -13,9 +13,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/visit"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 // followerMbit is an uplink whose budget admits two ordinary followers of a large channel, and one frugal one more.
@@ -115,7 +115,7 @@ func TestMirrorsComeWithTheLoadServeSleepersAndGoAfterIt(t *testing.T) {
 	files, served := len(spares[0].disk.Files()), 0
 	for _, m := range sleepers {
 		key, ranked, read := m.phone.Key(), slices.Clone(w.list.Keepers), map[*node]bool{}
-		visit.SortByAffinity(ranked, key[:])
+		rpc.SortByAffinity(ranked, key[:])
 		ready := mirrorsOf(spares, channel)
 		m.phone.Wake(w.now)
 		for range time.Second / step {

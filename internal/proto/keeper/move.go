@@ -5,7 +5,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// movePart is an open channel's last change of introducers, as an annex.Part. The ticket has only the first ones, and
+// movePart is an open channel's last change of introducers, as a metadata.Part. The ticket has only the first ones, and
 // an owned channel's changes are records.
 type movePart struct {
 	keeper  *Keeper

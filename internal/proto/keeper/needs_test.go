@@ -22,8 +22,8 @@ func warmAndCold(t *testing.T, test func(t *testing.T, w *world, cold bool)) {
 	t.Run("cold", func(t *testing.T) { test(t, newWorld(t), true) })
 }
 
-// guestOf returns a member that has joined by another's invite, and synced.
-func guestOf(host member, settings engine.Settings) member {
+// fleetClientOf returns a member that has joined by another's invite, and synced.
+func fleetClientOf(host member, settings engine.Settings) member {
 	w := host.phone.w
 	w.t.Helper()
 	m := member{phone: w.newNode()}
@@ -82,11 +82,11 @@ func (w *world) hide(phone *node) {
 	}
 }
 
-func TestAKeeperIsNoHeirWhileAMemberHasNotHeardOfIt(t *testing.T) {
+func TestAKeeperIsNoSuccessorWhileAMemberHasNotHeardOfIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	w.sleep(bob)
 	w.hide(bob.phone)
 	must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
@@ -99,24 +99,24 @@ func TestAKeeperIsNoHeirWhileAMemberHasNotHeardOfIt(t *testing.T) {
 }
 
 // Bob and Cat never meet, so each has only the keepers' word that the other knows them.
-func TestAKeeperIsAnHeirOnceAllHaveHeardOfIt(t *testing.T) {
+func TestAKeeperIsASuccessorOnceAllHaveHeardOfIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	w.sleep(bob)
-	cat := guestOf(ann, engine.Settings{})
+	cat := fleetClientOf(ann, engine.Settings{})
 	w.sleep(ann)
 	cat.keep("goodbye")
 	cat.Depart(w.now)
 	w.within(time.Second, "the departure", func() bool { return len(cat.phone.Channels()) == 0 })
 }
 
-func TestAVisitorTellsAnAbsentMemberOfTheFleet(t *testing.T) {
+func TestAClientTellsAnAbsentMemberOfTheFleet(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
-		bob := guestOf(ann, engine.Settings{})
+		bob := fleetClientOf(ann, engine.Settings{})
 		w.sleep(ann, bob)
 		must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
 		hers, his := ann.send("from Ann"), bob.send("from Bob")
@@ -138,7 +138,7 @@ func TestAVanishedMemberCostsEverFewerLinks(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
-		guestOf(ann, engine.Settings{}).phone.Node = nil
+		fleetClientOf(ann, engine.Settings{}).phone.Node = nil
 		w.sleep(ann)
 		must(0, ann.attach(w.pass(fleet.Admission{Account: "app"})))
 		var links [2]int
@@ -160,7 +160,7 @@ func TestTheKeepersOfACrowdEndTheNeedToTellOfThem(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
-	w.sleep(guestOf(ann, engine.Settings{}), ann)
+	w.sleep(fleetClientOf(ann, engine.Settings{}), ann)
 	for range 50 {
 		m := w.attached(1)
 		w.run(4 * time.Second)
@@ -173,7 +173,7 @@ func TestTheKeepersOfACrowdEndTheNeedToTellOfThem(t *testing.T) {
 	}
 }
 
-func TestAVisitorGetsWhatTheKeepersRefuse(t *testing.T) {
+func TestAClientGetsWhatTheKeepersRefuse(t *testing.T) {
 	t.Parallel()
 	for name, refuse := range map[string]func(*world){
 		"quota":   func(w *world) { w.change(func(l *fleet.List) { l.Policy.ChannelBytes = 1 }) },
@@ -188,7 +188,7 @@ func TestAVisitorGetsWhatTheKeepersRefuse(t *testing.T) {
 			t.Parallel()
 			warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 				ann := w.attached(1)
-				bob, cat := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})
+				bob, cat := fleetClientOf(ann, engine.Settings{}), fleetClientOf(ann, engine.Settings{})
 				ann.keep("welcome")
 				w.sleep(bob)
 				refuse(w)
@@ -224,7 +224,7 @@ func (w *world) expire() {
 func (w *world) pastRetention(his engine.Settings) (ann, bob member, old, news wire.ID) {
 	ann = w.attached(1)
 	ann.keep("welcome")
-	bob = guestOf(ann, his)
+	bob = fleetClientOf(ann, his)
 	w.sleep(bob)
 	old = ann.keep("old news")
 	w.expire()
@@ -290,13 +290,13 @@ func TestAReportOutlastsAStartAndCostsEverFewerLinks(t *testing.T) {
 	})
 }
 
-func TestAVisitorGetsALateMessageThatIsNoHead(t *testing.T) {
+func TestAClientGetsALateMessageThatIsNoHead(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.attached(1)
 		ann.keep("welcome")
 		lapses := engine.Settings{GiveUpAfter: time.Second}
-		bob, cy := guestOf(ann, lapses), guestOf(ann, lapses)
+		bob, cy := fleetClientOf(ann, lapses), fleetClientOf(ann, lapses)
 		w.hold = func(p packet) bool { return p.from == ann.phone.addr && len(p.data) > 600 }
 		var ids []wire.ID
 		for _, size := range []int{3000, 3001, 1} {
@@ -325,12 +325,12 @@ func TestAVisitorGetsALateMessageThatIsNoHead(t *testing.T) {
 	})
 }
 
-func TestAVisitorFetchesALowBranchInFewRoundTrips(t *testing.T) {
+func TestAClientFetchesALowBranchInFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("welcome")
-	cat := guestOf(ann, engine.Settings{})
+	cat := fleetClientOf(ann, engine.Settings{})
 	w.sleep(ann)
 	const notes = 400
 	var last wire.ID
@@ -340,7 +340,7 @@ func TestAVisitorFetchesALowBranchInFewRoundTrips(t *testing.T) {
 		}
 		w.run(200 * time.Millisecond)
 	}
-	bob := guestOf(cat, engine.Settings{FromNow: true})
+	bob := fleetClientOf(cat, engine.Settings{FromNow: true})
 	w.sleep(bob, cat)
 	for _, k := range w.keepers { // so that they pack nothing
 		k.start()
@@ -355,13 +355,13 @@ func TestAVisitorFetchesALowBranchInFewRoundTrips(t *testing.T) {
 	}
 }
 
-func TestKeepersSummonAnHeir(t *testing.T) {
+func TestKeepersSummonASuccessor(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		w.change(func(l *fleet.List) { l.Policy.RetainAge = time.Hour })
 		ann := w.attached(1)
 		ann.keep("hello")
-		bob := guestOf(ann, engine.Settings{})
+		bob := fleetClientOf(ann, engine.Settings{})
 		w.sleep(bob)
 		ann.Depart(w.now)
 		w.run(5 * time.Minute)
@@ -375,7 +375,7 @@ func TestALeaverThatOnlySyncsHandsOver(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.attached(1)
-		w.sleep(guestOf(ann, engine.Settings{}), ann)
+		w.sleep(fleetClientOf(ann, engine.Settings{}), ann)
 		id := ann.send("goodbye")
 		ann.Depart(w.now)
 		w.run(time.Second)
@@ -388,11 +388,11 @@ func TestALeaverThatOnlySyncsHandsOver(t *testing.T) {
 	})
 }
 
-func TestAVisitorTrimsWhatItHasPacked(t *testing.T) {
+func TestAClientTrimsWhatItHasPacked(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		bob := w.attached(1)
-		ann := guestOf(bob, engine.Settings{RetainAge: 20 * time.Second})
+		ann := fleetClientOf(bob, engine.Settings{RetainAge: 20 * time.Second})
 		w.sleep(ann, bob)
 		ann.phone.cutOff = true
 		ann.wakeUp(false)

@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // offer is one call of a former keeper that hands on an owned channel. All that it carries is signed by others, and is checked
@@ -36,7 +36,7 @@ type reply struct {
 }
 
 func (o offer) encode() []byte {
-	b := appendSized(append(appendSized([]byte{seat.KindHandOn}, o.list), o.channel[:]...), o.ticket)
+	b := appendSized(append(appendSized([]byte{replica.KindHandOn}, o.list), o.channel[:]...), o.ticket)
 	for _, items := range [][][]byte{o.records, o.bundles} {
 		b = binary.AppendUvarint(b, uint64(len(items)))
 		for _, item := range items {

@@ -21,10 +21,10 @@ func TestAnInviteLeadsOnFromKeepersThatHaveLostTheirSeats(t *testing.T) {
 		ann.phone.Node, w.mod.phone.Node = nil, nil
 		for _, old := range slices.Clone(w.keepers) {
 			invite.Invited, invite.Keepers, invite.Members = true, append(invite.Keepers, old.listed()), append(invite.Members, old.addr)
-			heir := w.newKeeper()
-			heir.start()
-			w.change(func(l *fleet.List) { l.Add(heir.listed()) })
-			w.within(time.Minute, "the filling", heir.ready)
+			successor := w.newKeeper()
+			successor.start()
+			w.change(func(l *fleet.List) { l.Add(successor.listed()) })
+			w.within(time.Minute, "the filling", successor.ready)
 			w.change(func(l *fleet.List) { must(0, l.Drain(old.listed().Key)) })
 			w.within(time.Minute, "the drain", func() bool { return len(old.Channels()) == 0 })
 		}

@@ -82,7 +82,7 @@ func TestAKeeperServesAChannelThatIsAskedForBeforeItHasOpenedTheOthers(t *testin
 	if k.run(time.Second, background); k.Channel(id) != nil || k.counts(id) {
 		t.Fatal("the channel is open before anybody has asked for it")
 	}
-	k.Tick(w.now) // as the visitor's call would, this hands out the job
+	k.Tick(w.now) // as the client's call would, this hands out the job
 	if k.run(step, background); !k.counts(id) {
 		t.Error("it does not count at once")
 	}

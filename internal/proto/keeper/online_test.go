@@ -7,7 +7,7 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
-func TestTheStatusOfAVisitorSaysWhoAnswersAndHowFarBehindItIs(t *testing.T) {
+func TestTheStatusOfAClientSaysWhoAnswersAndHowFarBehindItIs(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann, _ := farBehind(w)

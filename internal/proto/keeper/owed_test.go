@@ -8,8 +8,8 @@ import (
 
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
 )
 
 // neighbour is a member that has joined through the moderator.

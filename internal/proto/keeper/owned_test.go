@@ -12,9 +12,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // ownedWorld has an owned channel with keepers, whose moderator is awake.
@@ -160,7 +160,7 @@ func TestARedactedMessageIsNotPushedAgain(t *testing.T) {
 	}
 }
 
-func TestAVisitorThatStaysSoonHasAllTheJoins(t *testing.T) {
+func TestAClientThatStaysSoonHasAllTheJoins(t *testing.T) {
 	t.Parallel()
 	w := newOwnedWorld(t)
 	w.mod.phone.Sleep(w.now)
@@ -234,7 +234,7 @@ func TestAMutedWriterLearnsThatItsMessageIsVoidBeforeItIsKept(t *testing.T) {
 	}
 }
 
-func TestAVisitorGivesTheKeepersAMessageOfOneWhoseJoinTheyMissed(t *testing.T) {
+func TestAClientGivesTheKeepersAMessageOfOneWhoseJoinTheyMissed(t *testing.T) {
 	t.Parallel()
 	w := newOwnedWorld(t)
 	bob := w.sleeper()
@@ -275,7 +275,7 @@ func TestAnErasedMessageIsFetchedAgainOnceItsRecordsHaveCome(t *testing.T) {
 	}
 }
 
-func TestAVisitorHandsOverItsSecondJoin(t *testing.T) {
+func TestAClientHandsOverItsSecondJoin(t *testing.T) {
 	t.Parallel()
 	w := newOwnedWorld(t)
 	second := *w.ownership

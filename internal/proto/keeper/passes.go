@@ -80,7 +80,7 @@ func (w *wallet) Items() (hashes []uint64, _ func(int) []byte) {
 	return hashes, func(i int) []byte { return w.passes[i].token }
 }
 
-// passesPart is a wallet as an annex.Part.
+// passesPart is a wallet as a metadata.Part.
 type passesPart struct {
 	*wallet
 	keeper  *Keeper

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // gateway records the pushes that it takes, by endpoint.
@@ -184,7 +184,7 @@ func TestABusyGatewayIsTriedEverMoreRarelyAndAGoneEndpointNoMore(t *testing.T) {
 	}
 }
 
-func TestAVisitorGetsNoPushOfWhatItsAppHasRead(t *testing.T) {
+func TestAClientGetsNoPushOfWhatItsAppHasRead(t *testing.T) {
 	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)

@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // leastBytes is what a channel counts as at least, since its small files take that much of a disk.
@@ -17,7 +17,7 @@ type quotas struct {
 	fleet wire.Key
 	// bytes and past are the sums of the tenants', and limit is their bound or 0.
 	bytes, past, limit int64
-	accounts           map[string]*seat.Account
+	accounts           map[string]*replica.Account
 	// tokens holds those that were checked. Only the operator can make more.
 	tokens map[string]*pass
 }
@@ -39,10 +39,10 @@ func (q *quotas) open(token fleet.Token) (*pass, error) {
 		return nil, err
 	}
 	if q.tokens == nil {
-		q.tokens, q.accounts = map[string]*pass{}, map[string]*seat.Account{}
+		q.tokens, q.accounts = map[string]*pass{}, map[string]*replica.Account{}
 	}
 	if q.tokens[string(token)] = newPass(token, admission); q.accounts[admission.Account] == nil {
-		q.accounts[admission.Account] = new(seat.Account)
+		q.accounts[admission.Account] = new(replica.Account)
 	}
 	return q.tokens[string(token)], nil
 }
@@ -130,8 +130,8 @@ func (q *quotas) add(t tenant, sign int64) {
 	q.past += sign * t.past
 }
 
-func (q *quotas) byAccount() map[string]seat.Account {
-	used := map[string]seat.Account{}
+func (q *quotas) byAccount() map[string]replica.Account {
+	used := map[string]replica.Account{}
 	for name, account := range q.accounts {
 		if account.Channels > 0 {
 			used[name] = *account

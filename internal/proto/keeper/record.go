@@ -7,23 +7,23 @@ import (
 	"io/fs"
 
 	"kestrel.example/skein/internal/format/fleet"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/smallfile"
 )
 
-// recordFile is the small file with the seat.Record, at the top of the node's folder.
+// recordFile is the small file with the replica.Record, at the top of the node's folder.
 const recordFile = "seats"
 
 var errNoList = errors.New("the folder has no list of keepers, so one must be given")
 
-// Found marks a folder as made together with its key: see [seat.Founder].
+// Found marks a folder as made together with its key: see [replica.Founder].
 func Found(fsys disk.FS) error { return FoundAt(fsys, 0) }
 
 // FoundAt is Found for a folder with that Birth, so that a copy of it is known for one.
 func FoundAt(fsys disk.FS, birth int64) error {
-	r := seat.Founder()
+	r := replica.Founder()
 	r.Birth = birth
 	return save(fsys, r)
 }
@@ -34,7 +34,7 @@ func Listed(fsys disk.FS, given *fleet.List) (*fleet.List, error) {
 	return list, err
 }
 
-func save(fsys disk.FS, r seat.Record) error {
+func save(fsys disk.FS, r replica.Record) error {
 	data, err := json.Marshal(r)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func save(fsys disk.FS, r seat.Record) error {
 }
 
 // load takes a record that is damaged for none. The keeper then counts as wiped.
-func load(fsys disk.FS, given *fleet.List) (r seat.Record, list *fleet.List, err error) {
+func load(fsys disk.FS, given *fleet.List) (r replica.Record, list *fleet.List, err error) {
 	data, err := smallfile.Peek(fsys, recordFile)
 	if err == nil {
 		err = json.Unmarshal(data, &r)

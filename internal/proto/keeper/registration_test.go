@@ -21,11 +21,11 @@ func (w *world) onlyCallKeepers() {
 
 // Ann and Bob know each other from before the channel had keepers. Afterwards they are never awake together, and
 // neither has a link to a keeper. Ann still needs no link to find out that Bob has the fleet.
-func TestAVisitorLearnsFromTheKeepersThatAnotherHasTheFleet(t *testing.T) {
+func TestAClientLearnsFromTheKeepersThatAnotherHasTheFleet(t *testing.T) {
 	t.Parallel()
 	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
 		ann := w.join(1)
-		bob := guestOf(ann, engine.Settings{})
+		bob := fleetClientOf(ann, engine.Settings{})
 		w.sleep(ann, bob)
 		w.onlyCallKeepers()
 		must(0, bob.attach(w.pass(fleet.Admission{Account: "app"})))
@@ -43,7 +43,7 @@ func TestARegistrationSpeaksOnlyForTheCaller(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.join(1)
-	bob, cat := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})
+	bob, cat := fleetClientOf(ann, engine.Settings{}), fleetClientOf(ann, engine.Settings{})
 	w.sleep(ann, bob, cat)
 	w.onlyCallKeepers()
 	must(0, cat.attach(w.pass(fleet.Admission{Account: "app"})))

@@ -10,9 +10,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/policy"
-	"kestrel.example/skein/internal/proto/push"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/acl/policy"
+	"kestrel.example/skein/internal/proto/feed/push"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // absences are the ways in which a keeper can be away. Each returns what brings it back.
@@ -218,7 +218,7 @@ func TestStuckKeepersServeAnOwnedChannelOnceTheLossIsAccepted(t *testing.T) {
 		if c := k.Channel(bob.ID()); c != nil && c.Hosted().Serves(bob.phone.Key()) {
 			t.Error("a keeper serves although a ban may have been lost")
 		}
-		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+		k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 	}
 	bob.phone.Wake(w.now)
 	w.within(10*time.Second, "the message", func() bool { return bob.Had(id) })

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/push"
+	"kestrel.example/skein/internal/proto/feed/push"
 )
 
 // healthy is the part of /healthz that a restart can affect.

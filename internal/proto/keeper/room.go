@@ -7,7 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // A channel that one keeper opens, its siblings copy past any quota. In a fleet of over three an account fills each keeper
@@ -57,7 +57,7 @@ func (k *Keeper) askForRoom(id wire.ChannelID, p *pass) *roomCheck {
 	}
 	for _, sibling := range k.List().Seats(id) {
 		if sibling.Key != k.node.Key() && !k.seats.Silent(c.at, sibling.Key) {
-			c.cancels = append(c.cancels, (*host)(k).Call(sibling, slices.Concat([]byte{seat.KindRoom}, id[:], p.token), answered))
+			c.cancels = append(c.cancels, (*host)(k).Call(sibling, slices.Concat([]byte{replica.KindRoom}, id[:], p.token), answered))
 		}
 	}
 	return c

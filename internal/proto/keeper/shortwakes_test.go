@@ -35,13 +35,13 @@ func (n *node) notesParked() bool {
 // lowBranch returns a sleeper that lacks a long branch under its start, which only Ann can bring it.
 func (w *world) lowBranch() (ann, bob member, head wire.ID) {
 	ann = w.attached(1)
-	cay := guestOf(ann, engine.Settings{})
+	cay := fleetClientOf(ann, engine.Settings{})
 	w.sleep(ann)
 	for i := range 300 {
 		cay.keep(strconv.Itoa(i))
 	}
 	w.run(time.Minute)
-	bob = guestOf(cay, engine.Settings{FromNow: true})
+	bob = fleetClientOf(cay, engine.Settings{FromNow: true})
 	w.sleep(bob)
 	for _, k := range w.keepers {
 		k.Node = nil
@@ -85,11 +85,11 @@ func TestTheNoteOfWhatIsParkedGoesWithItsChannel(t *testing.T) {
 	}
 }
 
-func TestAVisitorSearchesUnderAHeadThatHoldsNoMessage(t *testing.T) {
+func TestAClientSearchesUnderAHeadThatHoldsNoMessage(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	w.sleep(bob)
 	old := ann.keep("old news")
 	w.expire()
@@ -147,7 +147,7 @@ func TestBusyKeepersDenyWhatIsAwaited(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	ann := w.attached(1)
-	bob, cay := guestOf(ann, engine.Settings{}), guestOf(ann, engine.Settings{})
+	bob, cay := fleetClientOf(ann, engine.Settings{}), fleetClientOf(ann, engine.Settings{})
 	w.sleep(cay)
 	for range 30 {
 		ann.keep(strings.Repeat("x", 60_000))

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/proto/feed/preview"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 

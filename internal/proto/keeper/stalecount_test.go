@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/skein/internal/proto/preview"
+	"kestrel.example/skein/internal/proto/feed/preview"
 )
 
 // One keeper hears only Bob, so it misses a redaction that the other two keep. Each has that part in turn, since only one counts for him.

@@ -8,12 +8,12 @@ import (
 	"kestrel.example/skein/internal/proto/engine"
 )
 
-// syncedWithout returns how long after a message is kept a visitor that lacks it last says that it is synced.
+// syncedWithout returns how long after a message is kept a client that lacks it last says that it is synced.
 func syncedWithout(t *testing.T, sends bool, lost func(w *world, bob *node, p packet) bool) (last time.Duration) {
 	w := newWorld(t)
 	ann := w.attached(1)
 	ann.keep("welcome")
-	bob := guestOf(ann, engine.Settings{})
+	bob := fleetClientOf(ann, engine.Settings{})
 	w.sleep(ann, bob)
 	w.run(time.Minute)
 	bob.visit()
@@ -38,7 +38,7 @@ func syncedWithout(t *testing.T, sends bool, lost func(w *world, bob *node, p pa
 	return last
 }
 
-func TestAVisitorWhoseDownloadStallsIsNotSynced(t *testing.T) {
+func TestAClientWhoseDownloadStallsIsNotSynced(t *testing.T) {
 	t.Parallel()
 	for _, sends := range []bool{false, true} {
 		for _, passed := range []int{3, 70, 130} {
@@ -57,7 +57,7 @@ func TestAVisitorWhoseDownloadStallsIsNotSynced(t *testing.T) {
 	}
 }
 
-func TestAVisitorThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
+func TestAClientThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
 	t.Parallel()
 	for seat := range 3 {
 		apart := func(w *world, bob *node, p packet) bool {
@@ -70,7 +70,7 @@ func TestAVisitorThatWatchesACutOffKeeperIsNotSynced(t *testing.T) {
 	}
 }
 
-func TestAVisitorWhosePathDropsEveryLongPacket(t *testing.T) {
+func TestAClientWhosePathDropsEveryLongPacket(t *testing.T) {
 	t.Parallel()
 	last := syncedWithout(t, false, func(_ *world, bob *node, p packet) bool { return p.to == bob.addr && len(p.data) > 600 })
 	if last > 3*time.Second {

@@ -120,7 +120,7 @@ func TestANewFolderWithTheSameEndpointIsPushedOnce(t *testing.T) {
 	w.expect(w.ann.keep("news"))
 }
 
-func TestAVisitorIsPushedWhatItsAppHasNotRead(t *testing.T) {
+func TestAClientIsPushedWhatItsAppHasNotRead(t *testing.T) {
 	t.Parallel()
 	w := newPushWorld(t)
 	w.bob.phone.Wake(w.now)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 	"kestrel.example/skein/internal/unmet"
 )
 
@@ -55,7 +55,7 @@ func (w *world) acceptLoss() {
 		broken := 0
 		for _, k := range w.keepers {
 			if k.Node != nil {
-				k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+				k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 				broken += k.keeper.Status(w.now).Broken
 			}
 		}

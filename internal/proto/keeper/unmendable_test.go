@@ -9,7 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
@@ -65,7 +65,7 @@ func TestADamagedRecordThatMayHaveBeenKeptWaitsForTheOperator(t *testing.T) {
 		}
 		for range 20 { // as the command does
 			for _, k := range w.keepers {
-				k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+				k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 			}
 			w.run(250 * time.Millisecond)
 		}
@@ -120,7 +120,7 @@ func TestARefillWaitsForWhatASiblingHasSetAside(t *testing.T) {
 	w.keepers[2].wipe()
 	w.run(time.Minute)
 	for _, k := range w.keepers {
-		k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+		k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 	}
 	w.hold = func(p packet) bool { // no link brings anything early
 		if !session.Owns(p.data) {
@@ -141,7 +141,7 @@ func TestARefillWaitsForWhatASiblingHasSetAside(t *testing.T) {
 		}
 		w.run(250 * time.Millisecond)
 		for _, k := range w.keepers {
-			if k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest()); k != damaged && k.ready() && !k.Channel(ann.ID()).Had(last) {
+			if k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest()); k != damaged && k.ready() && !k.Channel(ann.ID()).Had(last) {
 				t.Fatal("a keeper is ready without the sound records")
 			}
 		}

@@ -13,7 +13,7 @@ func TestANewcomerThatAttachesAFleetGoesOnDiallingItsInviter(t *testing.T) {
 		ann := w.join(1)
 		id := ann.send("hello")
 		w.sleep(ann)
-		bob := guestOf(ann, engine.Settings{})
+		bob := fleetClientOf(ann, engine.Settings{})
 		must(0, bob.attach(w.pass(fleet.Admission{Account: "app"})))
 		bob.wakeFor(30*briefWake, false)
 		ann.wakeUp(false)

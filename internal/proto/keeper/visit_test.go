@@ -44,7 +44,7 @@ func TestAMemberThatOnlyWakesBrieflyEndsAnothersRecovery(t *testing.T) {
 	}
 }
 
-func TestKeepersWithNoCrewPackWhatACrowdOfVisitorsWrites(t *testing.T) {
+func TestKeepersWithNoCrewPackWhatACrowdOfClientsWrites(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	var crowd []member
@@ -124,7 +124,7 @@ func (w *world) passOn(author, holder member, count int) (last wire.ID) {
 	return last
 }
 
-func TestAVisitorGivesTheKeepersWhatAnotherHasWritten(t *testing.T) {
+func TestAClientGivesTheKeepersWhatAnotherHasWritten(t *testing.T) {
 	t.Parallel()
 	for _, count := range []int{1, 40} {
 		w := newWorld(t)

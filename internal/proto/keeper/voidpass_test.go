@@ -6,8 +6,8 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
-	"kestrel.example/skein/internal/proto/policy"
 )
 
 // Keepers copy only the records that stand, and a silent introducer leaves them with no links to ask for others on.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 )
 
 // gapAtBob leaves Bob with a neighbour, and with a parked message whose predecessor no phone has. The keepers have that, if kept.
@@ -61,7 +61,7 @@ func TestWhatAKeeperWithholdsIsNotMissing(t *testing.T) {
 				if k.Node == nil {
 					k.start()
 				}
-				k.keeper.Serve(w.now, w.list.Fleet, seat.AcceptLossRequest())
+				k.keeper.Serve(w.now, w.list.Fleet, replica.AcceptLossRequest())
 			}
 			w.within(20*time.Second, "the message", func() bool { return bob.Had(gap) })
 		})

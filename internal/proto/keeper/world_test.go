@@ -13,9 +13,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/internal/proto/keeper"
-	"kestrel.example/skein/internal/proto/push"
-	"kestrel.example/skein/internal/proto/seat"
+	"kestrel.example/skein/internal/proto/keeper/replica"
 	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
@@ -139,19 +139,19 @@ func (n *node) Event(e engine.Event) {
 	}
 }
 
-// auditBoards fails the test if a keeper's board would give a node an answer that the channel's desk would not. The nodes take turns.
+// auditBoards fails the test if a keeper's board would give a node an answer that the channel's handler would not. The nodes take turns.
 // It does so only every few steps, but each look that the board answers is audited too.
 func (w *world) auditBoards() {
 	const auditEvery = 7 * mono.Time(step)
 	if w.now%auditEvery != 0 {
 		return
 	}
-	visitor := wire.KeyOf(w.nodes[int(w.now/auditEvery)%len(w.nodes)].key)
+	client := wire.KeyOf(w.nodes[int(w.now/auditEvery)%len(w.nodes)].key)
 	for _, k := range w.keepers {
 		if k.Node == nil {
 			continue
 		}
-		if err := k.AuditBoard(visitor); err != nil {
+		if err := k.AuditBoard(client); err != nil {
 			w.t.Fatalf("at %v, keeper %v: %v", w.now, k.addr, err)
 		}
 	}
@@ -205,7 +205,7 @@ func (w *world) change(edit func(*fleet.List)) {
 	w.list = w.list.Next()
 	edit(w.list)
 	must(0, w.list.Sign(operator))
-	w.keepers[0].keeper.Serve(w.now, w.list.Fleet, seat.PublishRequest(w.list))
+	w.keepers[0].keeper.Serve(w.now, w.list.Fleet, replica.PublishRequest(w.list))
 	w.run(time.Second)
 }
 

@@ -125,7 +125,7 @@ func (p *Past) AddLedger(d framed.Dir, number uint64, ids []logfile.Listed, room
 	}
 	capacity := int(room.forIDs(ledgerOf(number, ids)) / paged.PageSize * (paged.PageRoom / paged.IDSize))
 	for ; len(ids) > capacity; ids = ids[1:] { // a low branch that came late may still be cited
-		p.Horizon = max(p.Horizon, ids[0].ID.Height+1)
+		p.Watermark = max(p.Watermark, ids[0].ID.Height+1)
 	}
 	// A ledger is forgotten whole, so a large trim writes several.
 	for parts := max(1, len(ids)/(capacity/TrimSteps)); len(ids) > 0; parts, number = parts-1, number+1 {
@@ -138,13 +138,13 @@ func (p *Past) AddLedger(d framed.Dir, number uint64, ids []logfile.Listed, room
 		ledgers, ids = append(ledgers, l), ids[count:]
 	}
 	for p.Ledgers = ledgers; room.exceededBy(p); p.Ledgers = p.Ledgers[1:] {
-		p.Horizon = max(p.Horizon, p.Ledgers[0].High+1)
+		p.Watermark = max(p.Watermark, p.Ledgers[0].High+1)
 	}
 	return nil
 }
 
 // Highest sorts ids, and returns up to count of the highest, each once, and a height above all the others, or 0.
-func Highest(ids []logfile.Listed, count int) (_ []logfile.Listed, horizon uint64) {
+func Highest(ids []logfile.Listed, count int) (_ []logfile.Listed, watermark uint64) {
 	// Of two rows with one ID, that with a post stays.
 	slices.SortFunc(ids, func(a, b logfile.Listed) int { return cmp.Or(a.ID.Compare(b.ID), bytes.Compare(b.Post[:], a.Post[:])) })
 	ids = slices.CompactFunc(ids, func(a, b logfile.Listed) bool { return a.ID == b.ID })

@@ -29,7 +29,7 @@ func TestALargeTrimRemembersTheLatestIDsHoweverLow(t *testing.T) {
 		}
 		remembered = append(remembered, listed...)
 	}
-	if !slices.Contains(remembered, late) || p.Horizon == 0 || uint64(len(remembered)-1) != 12_001-p.Horizon {
-		t.Errorf("it remembers %d with a horizon of %d, and the last: %t", len(remembered), p.Horizon, slices.Contains(remembered, late))
+	if !slices.Contains(remembered, late) || p.Watermark == 0 || uint64(len(remembered)-1) != 12_001-p.Watermark {
+		t.Errorf("it remembers %d with a horizon of %d, and the last: %t", len(remembered), p.Watermark, slices.Contains(remembered, late))
 	}
 }

@@ -4,7 +4,7 @@
 //
 //	N.ids   pages of height[8] | hash[20], and then of post[20] | row of its ID[4]
 //	runs    { index of its first entry | tag[4] }
-//	N.stub  height above all before it | horizon | state after it | count, IDs (heads) | count, runs | cut
+//	N.stub  height above all before it | watermark | state after it | count, IDs (heads) | count, runs | cut
 //	        | { ID | 0, or 1 and post[20] }
 //
 // The floor file lists each N.ids as: number | seed | rows + 2^32*posts | least height | greatest height.
@@ -43,7 +43,7 @@ const (
 
 // Past is what a store knows of the history that its log does not hold. A change makes a new one.
 type Past struct {
-	Floor, Horizon uint64
+	Floor, Watermark uint64
 	// Adopted is above all history that damage has taken, or that a folder of format 1 or 2 skipped.
 	Adopted uint64
 	// Ledgers hold the IDs that were trimmed last, oldest first.
@@ -96,9 +96,9 @@ func topOf(forgotten []byte) uint64 {
 
 // Append encodes the floor file. In format 1 it ends after the origin.
 //
-//	floor | origin | horizon | adopted | flags[1] | count, chainless IDs if flagged | recent cut | ledgers
+//	floor | origin | watermark | adopted | flags[1] | count, chainless IDs if flagged | recent cut | ledgers
 func (p *Past) Append(b []byte, first logfile.Origin) []byte {
-	b = binary.AppendUvarint(first.Append(binary.AppendUvarint(b, p.Floor)), p.Horizon)
+	b = binary.AppendUvarint(first.Append(binary.AppendUvarint(b, p.Floor)), p.Watermark)
 	flags := flagSplit*framed.BoolByte(p.split) | flagChainless*framed.BoolByte(len(p.Chainless) > 0)
 	b = append(binary.AppendUvarint(b, p.Adopted), flags)
 	if len(p.Chainless) > 0 {
@@ -118,7 +118,7 @@ func Parse(data []byte) (p Past, first logfile.Origin, ok bool) {
 		p.Skip(p.Floor)
 		p.recent.BlindFormat1(p.Floor)
 	} else {
-		p.Horizon, p.Adopted = r.Uvarint(), r.Uvarint()
+		p.Watermark, p.Adopted = r.Uvarint(), r.Uvarint()
 		flags := r.Count(flagSplit | flagChainless)
 		if flags&flagChainless != 0 {
 			p.Chainless = r.IDs(nil, maxChainless)
@@ -166,7 +166,7 @@ func (p *Past) Blind(under uint64) {
 }
 
 // AddChainless adds IDs that a ledger has too. Past the bound the lowest give way to a blind height, which takes
-// effect as the horizon passes them.
+// effect as the watermark passes them.
 func (p *Past) AddChainless(ids []wire.ID) {
 	p.Chainless = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(p.Chainless, ids)), wire.ID.Compare))
 	if excess := len(p.Chainless) - maxChainless; excess > 0 {
@@ -182,7 +182,7 @@ func (p *Past) Lose(under uint64) {
 }
 
 func (p *Past) Skip(under uint64) {
-	p.Floor, p.Horizon, p.Adopted = max(p.Floor, under), max(p.Horizon, under), max(p.Adopted, under)
+	p.Floor, p.Watermark, p.Adopted = max(p.Floor, under), max(p.Watermark, under), max(p.Adopted, under)
 }
 
 // CutBytes returns about what the cut takes on disk, in both files.

@@ -26,10 +26,10 @@ const (
 func (r Reason) OfSkip() bool { return r == SkippedAhead || r == Previewed }
 
 // Reason returns why id was given up. It is meaningful only if GivenUp is true.
-func (v *waived) Reason(id wire.ID) Reason { return v.reasons[id] }
+func (v *skipState) Reason(id wire.ID) Reason { return v.reasons[id] }
 
 // setReason records the reason of a gap. Only those other than Automatic take room.
-func (v *waived) setReason(id wire.ID, reason Reason) {
+func (v *skipState) setReason(id wire.ID, reason Reason) {
 	if reason == Automatic {
 		v.AutomaticUnder = max(v.AutomaticUnder, id.Height+1)
 		return

@@ -6,9 +6,9 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-func reopened(t *testing.T, data []byte) waived {
+func reopened(t *testing.T, data []byte) skipState {
 	t.Helper()
-	v, ok := ParseWaived(data, false)
+	v, ok := ParseSkipState(data, false)
 	if !ok {
 		t.Fatal("the file does not parse")
 	}
@@ -16,11 +16,11 @@ func reopened(t *testing.T, data []byte) waived {
 }
 
 func TestEachGapKeepsItsReasonOverARestart(t *testing.T) {
-	var v waived
+	var v skipState
 	reasons := map[wire.ID]Reason{}
 	for i := range 3 * (MaxGaps + 10) { // more of each kind than a status lists
 		id, reason := wire.ID{Height: uint64(1 + i)}, []Reason{Automatic, Declined, Unspread}[i%3]
-		v.Add(Waiver{Gaps: []wire.ID{id}, Reason: reason})
+		v.Add(SkipMarker{Gaps: []wire.ID{id}, Reason: reason})
 		reasons[id] = reason
 	}
 	got := reopened(t, v.Append(nil))
@@ -52,9 +52,9 @@ func TestAGapWithNoStoredReasonIsAutomatic(t *testing.T) {
 }
 
 func TestAGapThatIsShedLeavesNoReason(t *testing.T) {
-	var v waived
-	for i := range 2 * MaxWaived {
-		v.Add(Waiver{Gaps: []wire.ID{{Height: uint64(1 + i)}}, Reason: Declined})
+	var v skipState
+	for i := range 2 * MaxSkipped {
+		v.Add(SkipMarker{Gaps: []wire.ID{{Height: uint64(1 + i)}}, Reason: Declined})
 	}
 	if len(v.reasons) != len(v.IDs) {
 		t.Errorf("it has %d reasons for %d gaps", len(v.reasons), len(v.IDs))

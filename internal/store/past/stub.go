@@ -29,9 +29,9 @@ const (
 // Stub is the record of one trimmed segment.
 type Stub struct {
 	Number uint64
-	// Under is above all that was trimmed before it, and Horizon above the IDs that it leaves out.
-	Under, Horizon uint64
-	End            logfile.State
+	// Under is above all that was trimmed before it, and Watermark above the IDs that it leaves out.
+	Under, Watermark uint64
+	End              logfile.State
 	// Heads are those at its end, unless the manifest has later ones.
 	Heads  []wire.ID
 	Runs   []Run
@@ -40,7 +40,7 @@ type Stub struct {
 }
 
 func (t *Stub) append(b []byte) []byte {
-	b = t.End.Append(binary.AppendUvarint(binary.AppendUvarint(b, t.Under), t.Horizon))
+	b = t.End.Append(binary.AppendUvarint(binary.AppendUvarint(b, t.Under), t.Watermark))
 	b = binary.AppendUvarint(wire.AppendIDs(b, t.Heads), uint64(len(t.Runs)))
 	b = t.Chains.Append(AppendRunsFile(b, t.Runs))
 	for i := range t.IDs {
@@ -54,7 +54,7 @@ func (t *Stub) append(b []byte) []byte {
 
 func ParseStub(number uint64, data []byte) (Stub, bool) {
 	r := wire.NewReader(data)
-	t := Stub{Number: number, Under: r.Uvarint(), Horizon: r.Uvarint(), End: logfile.ReadState(&r)}
+	t := Stub{Number: number, Under: r.Uvarint(), Watermark: r.Uvarint(), End: logfile.ReadState(&r)}
 	t.Heads = r.IDs(nil, r.Len())
 	for range r.Count(logfile.SegmentRecords) {
 		t.Runs = append(t.Runs, readRun(&r))
@@ -83,9 +83,9 @@ type Stubs struct {
 func (p *Past) AddStub(t *Stub) {
 	all := &p.Stubs
 	all.Numbers, all.Runs, all.Heads = append(slices.Clip(all.Numbers), t.Number), slices.Concat(all.Runs, t.Runs), t.Heads
-	var horizon uint64
-	all.Loose, horizon = Highest(slices.Concat(all.Loose, t.IDs), MaxLoose)
-	p.Floor, p.Horizon = max(p.Floor, t.End.Top+1), max(p.Horizon, t.Horizon, horizon)
+	var watermark uint64
+	all.Loose, watermark = Highest(slices.Concat(all.Loose, t.IDs), MaxLoose)
+	p.Floor, p.Watermark = max(p.Floor, t.End.Top+1), max(p.Watermark, t.Watermark, watermark)
 	p.merge(t.Chains)
 }
 

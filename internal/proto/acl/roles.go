@@ -1,0 +1,17 @@
+package acl
+
+import "kestrel.example/skein/internal/proto/acl/policy"
+
+// Roles returns the meaning of the channel's records, or nil if it has no owner.
+func (g *Guard) Roles() *policy.State {
+	if g == nil {
+		return nil
+	}
+	return g.aclLog.State
+}
+
+// BarsFleet reports whether the member is a keeper whose fleet is banned. Such a keeper serves nobody, so that its clients
+// turn to the other members.
+func (g *Guard) BarsFleet() bool {
+	return g != nil && g.config.Settings.Ticket != nil && g.aclLog.Bars(g.Principal(g.self()))
+}

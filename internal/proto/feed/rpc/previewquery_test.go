@@ -1,0 +1,237 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/feed/preview"
+	"kestrel.example/skein/internal/store"
+	"kestrel.example/skein/internal/store/disk/memdisk"
+)
+
+// previewKeeper is a keeper whose log a test fills by hand.
+type previewKeeper struct {
+	log     preview.Log
+	view    fleet.View
+	refusal fleet.Refusal
+	silent  bool
+	// forges has it change the last byte of each page's last signature.
+	forges bool
+}
+
+// previewFleet answers a query's calls, in the order of its seats.
+type previewFleet struct {
+	Sessions // a query needs only the methods below
+	t        *testing.T
+	secret   wire.Secret
+	list     *fleet.List
+	keepers  [fleet.Seats]previewKeeper
+	chain    []*wire.Bundle
+	calls    []*session.Call
+	made     int
+	now      mono.Time
+	jobs     offload.Queue
+}
+
+// newPreviewFleet gives each keeper the first so many messages of one chain.
+func newPreviewFleet(t *testing.T, lengths ...int) *previewFleet {
+	f := &previewFleet{t: t, secret: wire.Secret{1}, list: fleet.Found([]fleet.Keeper{{Key: wire.Key{1}}, {Key: wire.Key{2}}, {Key: wire.Key{3}}})}
+	var deps []wire.ID
+	for range 9 {
+		b := wire.NewSolo(f.secret.Channel(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), wire.Nonce{}, deps, []byte("text"))
+		f.chain, deps = append(f.chain, b), []wire.ID{b.ID}
+	}
+	for seat, length := range lengths {
+		s, err := store.Open(memdisk.New(), "log", store.Options{Channel: f.secret.Channel(), Salt: uint64(1 + seat)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.keepers[seat] = previewKeeper{log: preview.Log{Store: s}, view: fleet.View{1}}
+		f.fill(seat, length)
+	}
+	return f
+}
+
+func (f *previewFleet) fill(seat, length int) {
+	s := f.keepers[seat].log.Store
+	for _, b := range f.chain[s.End().Index:length] {
+		if err := errors.Join(s.Append(b), s.Flush()); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+func (f *previewFleet) keeperAt(server session.Server) *previewKeeper {
+	seats := f.list.Seats(f.secret.Channel())
+	return &f.keepers[slices.Index(seats[:], fleet.Keeper(server))]
+}
+
+func (f *previewFleet) Call(_ mono.Time, call *session.Call) {
+	f.calls, f.made = append(f.calls, call), f.made+1
+}
+func (f *previewFleet) Failing(server session.Server) bool { return f.keeperAt(server).silent }
+func (f *previewFleet) RecordSync() RecordSync             { return nil }
+func (f *previewFleet) NewerList(fleet.Keeper)             {}
+
+func (f *previewFleet) Cancel(call *session.Call) {
+	f.calls = slices.DeleteFunc(f.calls, func(other *session.Call) bool { return other == call })
+}
+
+func (f *previewFleet) VerifyPage(raws [][]byte, done func(mono.Time, []*wire.Bundle)) {
+	Verify(f.now, &f.jobs, wire.Direct{}, f.secret.Channel(), raws, func(wire.ID) bool { return true }, func(now mono.Time, genuine []*wire.Bundle, rejected int) {
+		if rejected > 0 {
+			genuine = nil
+		}
+		done(now, genuine)
+	})
+}
+
+func (f *previewFleet) answer(call *session.Call) {
+	k, r := f.keeperAt(call.To), wire.NewReader(call.Request)
+	var fields []byte
+	if kind, _, _ := readHeading(&r); kind == kindConfirm {
+		fields, _ = k.log.Confirm(preview.ReadList(&r, preview.MaxIDs))
+	} else {
+		fields, _ = k.log.Answer(wire.Key{}, new(preview.ReadRequest(&r)))
+		if k.forges {
+			fields[len(fields)-2]++ // the count of passes follows it
+		}
+	}
+	f.Cancel(call)
+	call.Done(f.now, append(standing{view: k.view, refusal: k.refusal}.append(nil), fields...))
+}
+
+func (f *previewFleet) query(asked preview.Request) *Query {
+	asked.Bytes, f.made = preview.MaxPageBytes, 0
+	return NewQuery(f.now, Config{Secret: f.secret, Sessions: f, Touch: func() {}}, f.list, f, asked)
+}
+
+// run returns the query's outcome, or neither a page nor an error if it is still waiting after ten seconds.
+func (f *previewFleet) run(q *Query) (*preview.Reply, error) {
+	for end := f.now.Add(10 * time.Second); f.now < end; f.now = f.now.Add(10 * time.Millisecond) {
+		if page, err := q.Tick(f.now); page != nil || err != nil {
+			return page, err
+		}
+		for _, call := range slices.Clone(f.calls) {
+			if !f.keeperAt(call.To).silent {
+				f.answer(call)
+			}
+		}
+		for _, job := range f.jobs.Take() {
+			job.Run()
+			job.Done(f.now)
+		}
+	}
+	return nil, nil
+}
+
+// wantHeights runs a query, and compares its page's messages by their heights.
+func (f *previewFleet) wantHeights(q *Query, want ...uint64) *preview.Reply {
+	f.t.Helper()
+	page, err := f.run(q)
+	if page == nil {
+		f.t.Fatalf("no page: %v", err)
+	}
+	var got []uint64
+	for _, e := range page.Entries {
+		got = append(got, e.Message.ID.Height)
+	}
+	if !slices.Equal(got, want) {
+		f.t.Fatalf("got %v, want %v", got, want)
+	}
+	return page
+}
+
+func (f *previewFleet) wantWait(q *Query) {
+	f.t.Helper()
+	if page, err := f.run(q); page != nil || err != nil {
+		f.t.Fatalf("it has ended with %+v, %v", page, err)
+	}
+}
+
+var newestTwo = preview.Request{Span: preview.Newest, Limit: 2}
+
+func TestAPreviewOfKeepersWithTheSameHeadsTakesOneRoundTrip(t *testing.T) {
+	f := newPreviewFleet(t, 5, 5, 5)
+	if f.wantHeights(f.query(newestTwo), 4, 5); f.made != fleet.Seats {
+		t.Errorf("it has made %d calls", f.made)
+	}
+}
+
+func TestAPreviewLeavesOutWhatOnlyOneKeeperHas(t *testing.T) {
+	f := newPreviewFleet(t, 5, 7, 5)
+	f.wantHeights(f.query(newestTwo), 4, 5)
+	if _, err := f.run(f.query(preview.Request{Span: preview.ByID, ID: f.chain[6].ID, Limit: 1})); !errors.Is(err, store.ErrNotInLog) {
+		t.Errorf("by its ID: %v", err)
+	}
+}
+
+func TestAPreviewDoesNotTakeTheLogOfAKeeperThatIsFarBehind(t *testing.T) {
+	f := newPreviewFleet(t, 2, 7, 7)
+	f.keepers[2].silent = true
+	q := f.query(newestTwo)
+	f.wantWait(q) // the silent keeper may have message 7
+	f.fill(0, 7)
+	f.wantHeights(q, 6, 7)
+}
+
+func TestAPreviewNeedsTwoKeepersUnderOneView(t *testing.T) {
+	f := newPreviewFleet(t, 5, 5, 5)
+	f.keepers[0].view, f.keepers[1].view = fleet.View{}, fleet.View{2}
+	q := f.query(newestTwo)
+	f.wantWait(q)
+	f.keepers[2].view = fleet.View{2}
+	f.wantHeights(q, 4, 5)
+}
+
+func TestAForgedPageIsTakenFromAnotherKeeper(t *testing.T) {
+	for seat := range fleet.Seats {
+		f := newPreviewFleet(t, 5, 5, 5)
+		f.keepers[seat].forges = true
+		if page := f.wantHeights(f.query(newestTwo), 4, 5); page.Entries[1].Message.Signature != f.chain[4].Messages[0].Signature {
+			t.Errorf("keeper %d has had its forgery shown", seat)
+		}
+	}
+}
+
+func TestAPreviewsPositionIsStaleOnlyWhileItsKeeperIsSilent(t *testing.T) {
+	f := newPreviewFleet(t, 5, 5, 5)
+	before := preview.Request{Span: preview.Before, Position: f.keepers[1].log.Store.End(), Limit: 2}
+	f.keepers[0].silent = true
+	f.wantHeights(f.query(before), 3, 4)
+	f.keepers[0].silent, f.keepers[1].silent = false, true
+	if _, err := f.run(f.query(before)); !errors.Is(err, store.ErrStalePosition) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestKeepersOfAnEarlierReleaseFailAPreviewAtOnce(t *testing.T) {
+	f := newPreviewFleet(t, 5, 5, 5)
+	f.keepers[0].refusal = fleet.NotUnderstood
+	f.wantHeights(f.query(newestTwo), 4, 5)
+	f.keepers[2].refusal = fleet.NotUnderstood
+	began := f.now
+	if _, err := f.run(f.query(newestTwo)); !errors.Is(err, ErrOldKeepers) || f.now.Sub(began) > 10*time.Millisecond {
+		t.Errorf("got %v after %v", err, f.now.Sub(began))
+	}
+}
+
+func TestASummaryComesWhicheverKeeperIsSilent(t *testing.T) {
+	for seat := range fleet.Seats {
+		f := newPreviewFleet(t, 5, 5, 5)
+		f.keepers[seat].silent = true
+		if page := f.wantHeights(f.query(preview.Request{Span: preview.Summary, Limit: 1, Landmarks: []wire.ID{f.chain[1].ID}}), 5); page.New != 3 {
+			t.Errorf("without keeper %d it counts %d", seat, page.New)
+		}
+	}
+}
+
+func (*previewFleet) Queued(mono.Time, session.Server) bool { return false }

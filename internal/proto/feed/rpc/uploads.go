@@ -1,0 +1,71 @@
+package rpc
+
+import (
+	"cmp"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/folder"
+)
+
+// A page of a deposit is of use only once all of it has reached a keeper. On a thin line that may take longer than any wake. So a
+// member stores that a page was slow, and begins its next wake with small ones.
+
+const (
+	// slowPage is how long a page may take.
+	slowPage = 750 * time.Millisecond
+	// Small pages begin at smallestPage bytes, and grow until they have the usual size.
+	smallestPage = 4 << 10
+)
+
+// unlessUsual returns the size of a small page, or 0 if it has reached the usual one.
+func unlessUsual(bytes int) int {
+	if bytes >= pageBytes {
+		return 0
+	}
+	return bytes
+}
+
+func (v *Client) noteThin(change func(*folder.Thin)) {
+	thin := v.member.Thin()
+	if change(&thin); thin != v.member.Thin() {
+		v.member.SetThin(thin)
+	}
+}
+
+// uploads is the state of that in one wake.
+type uploads struct {
+	// small is the size of the next page while they are small, and otherwise 0.
+	small int
+	// since is when the first long page was sent, or 0.
+	since mono.Time
+}
+
+func (v *Client) resetUploads() {
+	if v.uploads = (uploads{}); v.member.Thin().Up {
+		v.uploads.small = smallestPage
+	}
+}
+
+// uploadBytes returns the size of a deposit's next page.
+func (v *Client) uploadBytes() int { return cmp.Or(v.uploads.small, pageBytes) }
+
+// noteReceipt takes the answer to a deposit. Long is true if that had a long page.
+func (v *Client) noteReceipt(long bool) {
+	if long {
+		v.uploads.small = unlessUsual(v.uploads.small * 4 / 3) // each page may go to all three
+	}
+}
+
+func (v *Client) tickUploads(now mono.Time) {
+	sends := v.deposit != nil && v.uploading(v.deposit) || v.fill != nil && v.uploading(v.fill)
+	switch {
+	case sends && v.uploads.since == 0:
+		v.uploads.since = now
+	case sends && now.Sub(v.uploads.since) >= slowPage:
+		v.noteThin(func(t *folder.Thin) { t.Up = true })
+	case v.deposit == nil && v.fill == nil && len(v.rounds) == 0 && !v.wanted:
+		v.uploads = uploads{}
+		v.noteThin(func(t *folder.Thin) { t.Up = false })
+	}
+}

@@ -1,0 +1,3 @@
+package channelserver
+
+func (s backend) HearsSibling() bool { return s.config.Seats.ListHolds(s.config.ID) }

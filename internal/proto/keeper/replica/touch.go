@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// Views make an old word harmless, but not an old deed. A keeper that has started, thawed or been cut off would trim by a
+// list that is gone, and serve a member that is banned. So it acts only on what its siblings have told it lately.
+
+// lease is for how long, from the sending of a poll, its report may be acted on.
+const lease = 4 * time.Second
+
+// Informed reports whether the keeper has all of a channel's metadata that was kept up to a moment ago.
+func (s *Seats) Informed(now mono.Time, channel wire.ChannelID) bool {
+	sh := &s.shards[fleet.ShardOf(channel)]
+	if sh.stage == unseated || sh.stuck() {
+		return false
+	}
+	// What two keepers have and this one has never had, both siblings have.
+	fresh, needed := 0, len(sh.siblings)
+	if sh.abreast || sh.stage == filling {
+		needed = 1
+	}
+	for _, p := range sh.siblings {
+		asOf := p.readAt
+		if c := p.comparisons[channel]; c != nil {
+			if asOf = c.since; c.bars && slices.Contains(sh.sources, p) {
+				needed = len(sh.siblings)
+			}
+		}
+		if now < asOf.Add(lease) {
+			if fresh++; sh.stage == ready && p.whole.has(fleet.ShardOf(channel)) {
+				return true
+			}
+		}
+	}
+	return fresh >= needed
+}
+
+// ListHolds reports whether a channel's other keepers have shown that the list is the newest, and one of them lately.
+// A former keeper must trim too, once they have copied from it, since none of them inherits what has expired.
+func (s *Seats) ListHolds(now mono.Time, channel wire.ChannelID) bool {
+	sh := &s.shards[fleet.ShardOf(channel)]
+	lately := sh.released && now < s.confirmedAt.Add(lease) ||
+		sh.stage >= filling && slices.ContainsFunc(sh.siblings[:], func(p *peer) bool { return now < p.readAt.Add(lease) })
+	return lately && (s.offered == nil || s.offered == s.list)
+}
+
+// Slept says that so much time has passed which the clock has not counted, as in a suspended machine.
+func (s *Seats) Slept(now mono.Time, unseen time.Duration) {
+	if unseen == 0 {
+		return
+	}
+	for _, p := range s.peers {
+		s.readAgain(now, p)
+		p.readAt, p.vouchedAt = max(mono.LongAgo, p.readAt.Add(-unseen)), max(mono.LongAgo, p.vouchedAt.Add(-unseen))
+	}
+	s.noteGaps(now.Add(min(unseen, lease)))
+}
+
+// noteGaps finds the shards in which the other two may have kept messages unseen. It precedes all that is heard.
+func (s *Seats) noteGaps(now mono.Time) {
+	for i := range s.shards {
+		if sh := &s.shards[i]; sh.stage != unseated && sh.cover.holds(sh) {
+			sh.touchAt = now
+		} else if now >= sh.touchAt.Add(lease) {
+			sh.abreast = false
+		}
+	}
+}
+
+// noteUnpaid precedes the forgetting of what a sibling has told. What this keeper has failed to copy may be gone.
+func (s *Seats) noteUnpaid(p *peer) {
+	for channel, d := range p.debts {
+		if d.overdue {
+			s.shards[fleet.ShardOf(channel)].abreast = false
+		}
+	}
+}
+
+// lagging returns the shards in which this keeper is still fetching what a sibling has told of.
+func (s *Seats) lagging() (set shardSet) {
+	for _, p := range s.peers {
+		for channel, d := range p.debts {
+			if d.overdue {
+				set |= 1 << fleet.ShardOf(channel)
+			}
+		}
+	}
+	return set
+}
+
+// noteTouch follows a report that has ended a sibling's feed.
+func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
+	p.readAt = sentAt
+	for i := range fleet.Shard(fleet.Shards) {
+		if sh := &s.shards[i]; p.shared.has(i) {
+			sh.touchAt, sh.abreast = now, sh.abreast || sh.stage == ready && p.ready.has(i)
+		}
+	}
+}
+
+// missedLoss reports whether the keeper is ready in a shard in which it has lost touch, and both siblings their disks.
+func (s *Seats) missedLoss() bool {
+	return s.where(func(i fleet.Shard, sh *shard) bool {
+		a, b := sh.siblings[0], sh.siblings[1]
+		return sh.stage == ready && !sh.abreast && a.ended && b.ended && !(a.whole | b.whole).has(i)
+	}) != 0
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A keeper may start before it has opened the channels on its disk. It then counts for each as soon as it is open and lacks nothing of
+// what the siblings hold, just as while it fills. But it cannot tell all that it holds, so until the last is open it tells nothing,
+// is ready in no shard, and lets go of no channel.
+
+// Expect names those channels. It must precede all other calls.
+func (s *Seats) Expect(channels []wire.ChannelID) {
+	s.unopened = map[wire.ChannelID]bool{}
+	for _, id := range channels {
+		s.unopened[id] = true
+	}
+}
+
+// Unopened reports whether a channel is one of them.
+func (s *Seats) Unopened(channel wire.ChannelID) bool { return s.unopened[channel] }
+
+// UnopenedCount returns how many are left.
+func (s *Seats) UnopenedCount() int { return len(s.unopened) }
+
+// Found ends the wait for one. It must precede Changed. Intact is false if the channel could not be opened, or may lack
+// some of what it has had. What the keeper has compared as a whole disk then no longer holds.
+func (s *Seats) Found(now mono.Time, channel wire.ChannelID, intact bool) {
+	delete(s.unopened, channel)
+	if i := fleet.ShardOf(channel); !intact && s.record.Whole[i]|s.record.Vouched[i] != 0 {
+		s.Lost(now, channel)
+	}
+	if len(s.unopened) > 0 {
+		return
+	}
+	for _, p := range s.peers { // the next report makes it ready
+		if p.cancel == nil {
+			p.pollAt = now
+		}
+	}
+}

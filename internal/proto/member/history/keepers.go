@@ -1,0 +1,122 @@
+package history
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/frame"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/mesh"
+)
+
+// A keeper has no app to give a missing ID up, and never infers that one has. It passes the ID once a member or a sibling
+// has disclaimed it, in a deposit or in the search, since all that this member writes would otherwise wait for good.
+//
+// What has expired at a sibling is skipped. Any other passed ID is a hole, which the keeper goes on seeking with all its
+// ancestors. So it borrows no phone's cut, and never takes a hole for its start.
+
+// maxDisclaimed bounds the IDs for which a keeper remembers such words, and maxDisclaimers the phones for each.
+const maxDisclaimed, maxDisclaimers = 1024, 16
+
+// Fleet tells a channel's keepers from its other members.
+type Fleet interface {
+	// Keeps reports whether the member itself is one.
+	Keeps() bool
+	IsKeeper(p *mesh.Peer) bool
+	// IsHole reports whether it is a keeper that has passed id and still wants it.
+	IsHole(id wire.ID) bool
+}
+
+// word is one member's disclaimer of an ID.
+type word struct {
+	by               wire.Key
+	trimmed, sibling bool
+}
+
+// Disclaimed takes the word of a keeper's client.
+func (h *History) Disclaimed(now mono.Time, by wire.Key, all []frame.Disclaimer) {
+	for _, d := range all {
+		if h.absent(d.ID) {
+			h.noteWord(d.ID, word{by: by, trimmed: d.Trimmed})
+			h.note(now, d.ID, &h.disclaimed, maxOpen)
+			h.reviewAt = min(h.reviewAt, now.Add(round))
+		}
+	}
+}
+
+// noteWord keeps the weaker of a member's words, since its stance in a search calls skipped history trimmed.
+func (h *History) noteWord(id wire.ID, w word) {
+	words := h.words[id]
+	if h.words == nil || words == nil && len(h.words) == maxDisclaimed { // whoever still waits says it again
+		h.words = map[wire.ID][]word{}
+	}
+	if at := slices.IndexFunc(words, func(other word) bool { return other.by == w.by }); at >= 0 {
+		words[at].trimmed = words[at].trimmed && w.trimmed
+	} else if len(words) < maxDisclaimers || w.sibling {
+		h.words[id] = append(words, w)
+	}
+}
+
+// weighKeepers corrects a gap's finding for who has said what.
+func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
+	f, keeps := &g.finding, h.member.Keeps()
+	if !f.Running {
+		return
+	}
+	for _, p := range peers {
+		switch stance, keeper := h.searcher.stanceOf(p, g.id), h.member.IsKeeper(p); {
+		case keeps && (stance == frame.Forgot || stance == frame.Passed || stance == frame.Unsure && keeper):
+			h.noteWord(g.id, word{p.Key, stance != frame.Passed, keeper})
+			g.expired = g.expired || keeper && stance == frame.Forgot
+		case !keeps && keeper && (stance == frame.Passed || stance == frame.Unaware):
+			// That a keeper is past an ID is no app's decision. It leaves a newcomer to go by its other neighbours.
+			if f.Stances[stance]--; !h.member.Joining() {
+				f.Stances[frame.Unaware]++
+			}
+		}
+	}
+	if keeps {
+		f.Forgetful = slices.DeleteFunc(f.Forgetful, func(p *mesh.Peer) bool {
+			return !h.member.IsKeeper(p) || h.searcher.stanceOf(p, g.id) != frame.Forgot
+		})
+	}
+}
+
+// stanceOf returns what a neighbour has said in a running search.
+func (s *Searcher) stanceOf(p *mesh.Peer, id wire.ID) frame.Stance {
+	return s.byID[id].reports.At(p).stance
+}
+
+// shownTo returns the stance on an ID as a neighbour is told it. A keeper says Passed only to its siblings, since phones give
+// up on that word. And to those it says Forgot only of what has expired.
+func (s *Searcher) shownTo(p *mesh.Peer, q *search) frame.Stance {
+	switch {
+	case !s.log.Keeps():
+	case q.stance == frame.Passed && !s.log.IsKeeper(p):
+		return frame.Unaware
+	case q.stance == frame.Forgot && s.log.IsKeeper(p) && s.log.IsHole(q.id):
+		return frame.Unsure
+	}
+	return q.stance
+}
+
+// passDisclaimed passes the missing IDs that somebody has disclaimed.
+func (h *History) passDisclaimed(now mono.Time) {
+	if len(h.words) > 0 {
+		h.giveUpIf(now, func(id wire.ID) bool { return h.words[id] != nil && h.mayPass(id) })
+	}
+}
+
+// mayPass is false for a keeper that is still copying from its siblings, unless one of them has disclaimed the ID. They may have
+// given receipts for it, and be unable to serve it only for now.
+func (h *History) mayPass(id wire.ID) bool {
+	return !h.member.Refills() || slices.ContainsFunc(h.words[id], func(w word) bool { return w.sibling })
+}
+
+// takeWords decides what kind of gap a keeper passes, and forgets the words for it.
+func (h *History) takeWords(g *gap) {
+	if words := h.words[g.id]; words != nil {
+		g.unspread = !g.expired && !slices.ContainsFunc(words, func(w word) bool { return w.trimmed })
+	}
+	delete(h.words, g.id)
+}
