@@ -81,18 +81,21 @@ A cancelled call does not reach its server, so in the old session the new report
 
 ### Blind watches came back each second
 
-With 2,000 watchers that come back at once, a keeper that was cut off ended 32,000 watches in 20 s (simulated). It now ends at most 200 a second, for all its channels together.
+With 2,000 watchers that come back at once, a keeper that was cut off ended 32,000 watches in 20 s (simulated). **That is still so.** We paced them at 200 a second for all its channels together, and took that out again.
 
 | Option | Verdict |
 | --- | --- |
-| Pace them at the keeper | Chosen. It serves old phones too, changes nothing for a few watchers, and a waiting watch still brings that keeper's news and its summons. |
+| Pace them at the keeper | Built, and reverted ([the patch](patches/pace-blind-watches.patch)). It serves old phones too, changes nothing for a few watchers, and a waiting watch still brings that keeper's news and its summons. |
 | Have the phone back off | No. It would hear no summons meanwhile, and a phone that is not current links. |
 | Hold each watch longer, the longer the keeper is cut off | No. That delays a lone phone too, and the first wave is as large. |
 | Renew the watches' lease by a short call that carries no feed | No. It shows that a sibling is alive, and not that its messages arrive. With spares, the ordinary poll gets through as well. |
 
-None of the three that lost was built. **The cost:** in a crowd, a phone may watch a keeper that is cut off for up to a minute, not 5 s. If it also reads no other seat, it can say that it is synced for that long while it lacks a message that this keeper never got.
-That is true of phones of the previous release. `Sync` is not affected. Owned channels are not paced, since a helper takes its bans for fresh while it watches.
-So being cut off still adds load, but at most 200 looks a second and one for each watch's minute.
+The other three were not built. The pace gave a wrong answer: in a crowd, a phone could watch a keeper that was cut off for up to a minute, not 5 s. If it also read no other seat,
+as phones of the previous release do, it said that it was synced for that long while it lacked a kept message. Being cut off may cost time, but never a right answer.
+
+A phone that backs off would be right only if it stopped saying `Synced` meanwhile. It would also have to go on following, and not link, which both depend on that state today. That was too large a change to make untried.
+So the load is a known issue, with an expected failure in `TestAKeeperThatIsCutOffDoesNotHaveACrowdComeBackEachSecond`.
+`TestAKeeperThatIsCutOffTellsEachWatcherInTime` now gives a crowd of 15,000 the same 3.5 s as an owned channel, and failed with the pace.
 
 ## Where the keepers' CPU went
 

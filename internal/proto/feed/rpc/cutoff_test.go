@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func (n *node) HearsSibling() bool { return true }
@@ -53,9 +54,7 @@ func TestAKeeperThatIsCutOffDoesNotHaveACrowdComeBackEachSecond(t *testing.T) {
 			t.Fatalf("watcher %d has not been told", i)
 		}
 	}
-	if sum > 20*250 {
-		t.Errorf("%d watches have ended in 20 s", sum)
-	}
+	unmet.Bound(t, sum <= 20*250, "%d watches have ended in 20 s, and 5,000 would be bearable", sum)
 }
 
 func TestAKeeperThatIsCutOffTellsEachWatcherInTime(t *testing.T) {
@@ -66,7 +65,7 @@ func TestAKeeperThatIsCutOffTellsEachWatcherInTime(t *testing.T) {
 	}{
 		"a few":            {nil, 150, 2500 * time.Millisecond},
 		"an owned channel": {struct{ RecordSync }{}, 2000, 3500 * time.Millisecond},
-		"a crowd":          {nil, 15_000, watchLife + 5*time.Second},
+		"a crowd":          {nil, 15_000, 3500 * time.Millisecond},
 	} {
 		w := newWorld(t, 1)
 		ends := w.watchCutOff(c.recordSync, c.watchers, false)

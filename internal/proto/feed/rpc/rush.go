@@ -49,7 +49,6 @@ type Allowance struct {
 	// pools holds the loans of the handlers that have any.
 	pools                     []*pool
 	lentParts, depositedParts halves
-	blindWatches              flow.Bucket
 }
 
 // Waited says how long a packet has.
