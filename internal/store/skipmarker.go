@@ -22,9 +22,9 @@ func (s *Store) AddSkipMarker(w SkipMarker) {
 // Skipping reports whether a skip marker has yet to take effect.
 func (s *Store) Skipping() bool { return len(s.skipMarkers.Queued)+len(s.skipMarkers.Durable) > 0 }
 
-// Unapplied returns those skip markers.
+// Unapplied returns those skip markers, in the order in which they will take effect.
 func (s *Store) Unapplied() []SkipMarker {
-	return slices.Concat(s.skipMarkers.Queued, s.skipMarkers.Durable)
+	return slices.Concat(s.skipMarkers.Durable, s.skipMarkers.Queued)
 }
 
 // NextSkipMarker returns the oldest skip marker that is durable and not yet in effect.
