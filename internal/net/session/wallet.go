@@ -13,7 +13,7 @@ import (
 
 // This file has the tickets that a caller holds. A phone's system ends sleeping apps, so its owner may store them for the next run.
 //
-//	stored tickets  { server's key[32] | when it came, in Unix seconds[8] | secret[32] | ticket }
+//	stored tickets  caller's key[32] | { server's key[32] | when it came, in Unix seconds[8] | secret[32] | ticket }
 
 // maxHeldTickets bounds the servers for which a caller holds a ticket.
 const maxHeldTickets = 1024
@@ -48,6 +48,9 @@ func (e *Endpoint) ticketsChanged(shown bool) {
 // ExportTickets encodes those that it has not shown yet. Wall is the wall clock's time now. The result holds secrets. Its owner
 // replaces it once a ticket has been shown, since an observer could link two sessions by the same ticket.
 func (e *Endpoint) ExportTickets(now mono.Time, wall time.Time) (stored []byte) {
+	if len(e.tickets) > 0 {
+		stored = slices.Clone(e.self.key[:])
+	}
 	for _, server := range slices.SortedFunc(maps.Keys(e.tickets), func(a, b wire.Key) int { return bytes.Compare(a[:], b[:]) }) {
 		ticket := e.tickets[server]
 		cameAt := binary.BigEndian.AppendUint64(nil, uint64(wall.Add(ticket.cameAt.Sub(now)).Round(time.Second).Unix()))
@@ -56,9 +59,11 @@ func (e *Endpoint) ExportTickets(now mono.Time, wall time.Time) (stored []byte) 
 	return stored
 }
 
-// ImportTickets takes what an earlier run has exported, apart from the tickets that have expired.
+// ImportTickets takes what an earlier run has exported, apart from the tickets that have expired. It takes none of a run with
+// another key, since a server would take this caller for that one.
 func (e *Endpoint) ImportTickets(now mono.Time, wall time.Time, stored []byte) {
-	for r := wire.NewReader(stored); r.Len() > 0; {
+	stored, own := bytes.CutPrefix(stored, e.self.key[:])
+	for r := wire.NewReader(stored); own && r.Len() > 0; {
 		var server wire.Key
 		var ticket heldTicket
 		r.Fill(server[:])

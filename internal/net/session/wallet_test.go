@@ -1,6 +1,8 @@
 package session
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"testing"
 	"time"
 
@@ -20,5 +22,17 @@ func TestTheNextRunResumesWithStoredTicketsUnlessTheyAreOldOrCutShort(t *testing
 		if hello, resumed := l.wake(t, 15); resumed != c.resumes || IsResumingHello(hello) != c.resumes {
 			t.Errorf("%+v: a hello of the kind %x was resumed: %v", c, hello[0], resumed)
 		}
+	}
+}
+
+// A folder with no channels gets a new key if its own is deleted. A ticket would make the node pass for its old self.
+func TestTicketsThatAnotherKeyHasStoredAreNotUsed(t *testing.T) {
+	l, wall := resumable(t, link.Secure{}), time.Unix(1e9, 0)
+	stored := l.ends[phone].ExportTickets(l.now, wall)
+	config := l.ends[phone].config
+	config.Key = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{99}, ed25519.SeedSize))
+	renamed := New(config)
+	if renamed.ImportTickets(l.now, wall, stored); len(stored) == 0 || len(renamed.tickets) > 0 {
+		t.Errorf("it has taken %d tickets from %d bytes", len(renamed.tickets), len(stored))
 	}
 }
