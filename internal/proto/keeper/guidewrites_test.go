@@ -20,7 +20,7 @@ func TestAFollowerStoresMirrorsThatComeOneByOneInOneWrite(t *testing.T) {
 		w.run(time.Second)
 		seen[stored()] = true
 	}
-	w.run(20 * time.Second) // the followers of a quiet channel may be told of the last mirror 16 s late
+	w.run(10 * time.Second)
 	mirrors := len(mirrorsOf(spares, ann.ID()))
 	if delete(seen, first); len(seen) > 1 || mirrors < len(spares) {
 		t.Errorf("while %d mirrors came, it stored guides with so many servers: %v", mirrors, seen)
