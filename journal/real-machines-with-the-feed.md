@@ -222,3 +222,26 @@ No keeper stopped hearing its siblings.
 
 Run 6's faults, and those that we traced in the whole's profiles, now have fixes that were tried only in the simulator. The budget pays for one whole and one more rehearsal.
 **Does the channel of 20,000 now drain within 180 s, and do the short packets stop?** The machines are those of run 6. Sleepers look every 100 s, so that they lack about as many bytes as the whole's.
+
+## Run 7, at 5f8eae67: our machines' disks filled
+
+The run took 150 core-hours. 77 million of 354 million pairs had not arrived, **because every machine's 8 GB for the phones' folders was full** 20 to 30 s into the last phase.
+The slices now describe the phones that are behind at the end, and all 1,600 of those had a disk error. We had put 250 members of the busy channel on each machine, and each takes about 12 MB for its journal and reserve beside a log of 25.
+We should have done that sum first. Run 6 had the same machines, so its last minute may have met full disks too.
+
+So the run does not say whether the channel drains. It does show these, from before the disks filled. No promise but delivery was broken, even on full disks.
+
+| | Run 6 | Run 7 |
+| --- | --- | --- |
+| A join, typical / slowest 1%, s | 2.4 / 42 | 0.65 / 22 |
+| Joins that never finished | 131 | 0 |
+| Packets a second that a keeper sent during the joins | 37,000 | 8,500 |
+| Sleepers that went without a push | 12 | 0 |
+| Mbit/s that a machine's phones uploaded during the sending | 7 | 41 |
+
+The sleepers woke twelve times as often as in run 6, and the phones' machines were 84% busy. The busy channel's wait was 445 ms at the median and 19 s at p99.
+
+## The question for the second whole
+
+**Does all of Kestrel now keep every promise, and what are its waits?** No smaller run has stood for it: the sevenths lacked its mirrors, and the rehearsals overloaded their few machines.
+It gets 208 machines of 8 cores for the phones, which puts 96 members of the busy channel on each, or about 5 GB in all. The 48 keepers get 6 cores and 440 Mbit/s each.
