@@ -139,7 +139,7 @@ It takes 224 machines of 8 cores for the phones, as densely as in the seventh, a
 ## The whole, at e4707088: it did not hold
 
 **Of 1,924.7 million pairs, 375.4 million had not arrived at the deadline.** 369.6 million were in the busy channel, where 11,351 of the 20,000 members were still behind. The other 5.7 million were in 408 other channels.
-No app got a message twice, none was reported missing or given up, no send was refused, and every message was confirmed. No node crashed. [The table](where-the-time-goes.md#the-whole) says where the time went.
+No app got a message twice, none was reported missing or given up, no send was refused, and every message was confirmed. No node crashed. [The table](where-the-time-goes.md#the-first-whole) says where the time went.
 
 **Order, false confirmations, false syncs and pushes were not checked,** because the lab's judge never ran. Three slices [hung as they stopped their phones](bugs/join-waits-for-a-broken-disk.md), and the judge waited for them in silence.
 We took that for slow judging and waited six minutes, which cost about 200 core-hours. The figures here come from a smaller tally, which we wrote in the minutes that were left. It read every phone's record. For each member of each channel
@@ -191,8 +191,8 @@ The keepers' lines were full until then, and every seat was ready in each status
 
 **So this seventh does not show the whole's jam.** It cannot tell us whether the fixes cured that, or whether the jam needs 27 mirrors or starved machines.
 
-**The stuck phone is an open bug, and is not traced.** It got the busy channel up to message 9,940, and never got 9,941 or most of what followed. A second phone got exactly 2,916 messages from 123 s after the load on, so it had probably waited at the same place.
-Message 9,941 was sent about 231 s into the load, which is just when the killed keeper came back. Look first at how a reader passes the hand-over between two packers. The keepers were idle for the last 100 s, so the phone was not just slow.
+**The stuck phone was [traced later](bugs/long-walk-stalls-a-reader.md).** It got the busy channel up to message 9,940, and never got 9,941 or most of what followed. A second phone got exactly 2,916 messages from 123 s after the load on, so it had probably waited at the same place.
+Message 9,941 was sent about 231 s into the load, which is just when the killed keeper came back. The keepers were idle for the last 100 s, so the phone was not just slow.
 
 ## The question for run 6
 
@@ -245,3 +245,44 @@ The sleepers woke twelve times as often as in run 6, and the phones' machines we
 
 **Does all of Kestrel now keep every promise, and what are its waits?** No smaller run has stood for it: the sevenths lacked its mirrors, and the rehearsals overloaded their few machines.
 It gets 208 machines of 8 cores for the phones, which puts 96 members of the busy channel on each, or about 5 GB in all. The 48 keepers get 6 cores and 440 Mbit/s each.
+
+## The second whole, at c8caf2f4: the peak held, and then the lab ran out of file descriptors
+
+**400,000 phones went through the five minutes of peak with no jam. But the run never finished, so delivery of every message is not shown.** 26 s into the last phase, when about nine phones in ten had woken, the lab's process on every phones' machine
+reached its limit of 20,000 open files, and ended. A phone takes about 11, and going from 224 machines to 208 had put 1,923 in each process. The machines do not allow a higher limit. That was our second sum that we had not done, after run 7's disks.
+A slice now refuses to start if its limit is too low.
+
+We judged the records as they were, with a copy of the judge that accepts an unfinished slice. It checked all 1,927 million pairs. 1,544 million had arrived, and 383 million were still on their way to phones that had just woken or were still asleep.
+17 messages were not yet confirmed. **Nothing was duplicated, reordered, corrupted, falsely confirmed or falsely synced, and no push was left out.** No seat was unready in any of the keepers' 3,113 statuses of that time, and no keeper took itself for frozen.
+
+One keeper lost its disk at 100 s, and one was killed at 200 s for 30 s. Seven machines lost power at 66 s for 7 s, seven were paused at 161 s for 7 s, and fourteen were cut off at 251 s for 19 s.
+
+| | The first whole | The second | Target |
+| --- | --- | --- | --- |
+| Busy channel: wait, p50 / p99, ms | 279 / 4,871 | 141 / **913** | p99 of 400 |
+| Its confirmation of a send that woke its author, p99, ms | Not judged | **1,946** | 1,000 |
+| Its share of the line in a long catch-up, p50 | Not judged | 0.40 | 0.4 |
+| Smallest channels: wait, p99, ms | 3,158 | 588 | 600 |
+| Their confirmation, wake and push, p99, ms | Not judged | **1,114**; 883; **2,036** | 1,000; 1,200; 1,000 |
+| A join, typical / slowest 1%, s | 13 / 117 | 1.3 / 27 | |
+| Joins that never finished | 9,810, by a count that was mostly wrong | 0 | |
+| CPU time that the hosts took from the phones' machines during the sending, % | 20 | 12 | |
+
+The first whole's waits come from a tally, and its fleet had 30 keepers of 700 Mbit/s. So the two columns differ in more than the build, and we cannot say what each fix gave.
+
+### The short run that followed
+
+The cluster was still ours, with seven minutes of budget left. That paid for one more question, which we wrote down only afterwards: **does the last phase drain?** We ran 360,000 phones, which fit the limit, with the large channels at their full size.
+The warm-up had 55 s, the peak 120 s and the last phase 70 s. The keeper's wipe and kill were at 35 and 75 s, and no machine was made to fail. The judge of the first run shared the machines, at the lowest priority, until about 85 s into the peak.
+
+**774.4 million of 774.9 million pairs arrived, and 410,084 did not.** Nine machines in ten had drained 99 GB after 44 s. At the deadline 58 phones were behind, on two machines that lost 33 and 46% of their CPU time to their hosts.
+All 31 that the slices described had got a message in the last 2 s. So they were slow and not stuck, but the real scenario's 180 s were not there to prove it.
+
+**57 sleepers went without a push.** The two that the report names were on the slower of those machines, where joins took up to 229 s. They fell asleep 10 s after the short warm-up, probably before their subscriptions had reached the keepers.
+The judge does not know when `Subscribe` has returned, so we cannot show that. No other promise was broken.
+
+The second whole had 616 million pairs to deliver in its last phase, and delivered 233 million in the first 27 s. At the rates of these two runs it would have needed about 70 s of its 180. That is an estimate.
+
+Both runs together took 660 core-hours. Their build still limited a cut-off keeper to ending 200 watches a second, which [we took out again](siblings-fall-silent.md), and lacked the later fixes to skips and stored tickets.
+
+**For the next run:** use 224 machines for the phones, or at most 1,750 phones in a process. Start each slice 50 s before `--start`. The judge of the whole took 155 s beside another run, and that of the short run 45 s.

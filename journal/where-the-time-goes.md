@@ -21,7 +21,30 @@ The limit for one message is two trips over a phone's line and two over a keeper
 The shares of the cores come from the kernel's counts. "Computing", "sending" and "disk" divide the lab's own process by its CPU profile, which was taken on two of the phones' machines and on all keepers'.
 The machines' network is a tunnel on their own cores, and we count all CPU time outside the lab's process as sending. Switching between threads counts as computing. "Stolen" is the time that a machine's host gave to other tenants.
 
-## The whole
+## The second whole
+
+400,000 phones ran on 208 machines of 8 cores, and 48 keepers of 440 Mbit/s on machines of 6. The build was c8caf2f4. [The lab ran out of file descriptors](real-machines-with-the-feed.md#the-second-whole-at-c8caf2f4-the-peak-held-and-then-the-lab-ran-out-of-file-descriptors) in the last phase.
+So **the last column is from the short run that followed,** which had 360,000 phones and a peak of 120 s. Its process's time is divided by the long run's profiles.
+
+| | Joining | Sending | Waking, in the short run |
+| --- | --- | --- | --- |
+| It took, s | 104 | 333 | Over 70: 58 phones were still catching up |
+| The limit, s | 30.5 | 300 | 52 for 99 GB from the keepers alone, or 33 with the phones' uplinks |
+| Half / 90% / all of the machines had finished, s | 38 / 42 / 104 | 327 / 327 / 333 | 40 / 44 / not all |
+| One request, typical / slowest 1% | A join: 1.3 / 27 s | A message of the busy channel: 141 / 913 ms | A wake: 0.39 / 27 s |
+| Phones' machines: computing / sending / disk / stolen / idle, % | 20 / 15 / 17 / 17 / 32 | 23 / 8 / 17 / 12 / 40 | 29 / 14 / 18 / 12 / 27 |
+| Keepers' machines: the same | 20 / 24 / 5 / 18 / 33 | 10 / 21 / 1 / 11 / 57 | 15 / 21 / 1 / 14 / 49 |
+| A keeper sent, Mbit/s of 374 | 23 | 313 | 302 |
+| What they waited for | The schedule, which starts phones over 30 s | The schedule. Catch-ups also waited for the keepers' lines. | The keepers' lines. The phones' machines sent about as much as the keepers. |
+| Why the last were last | Slower machines. The last lost 62% of its CPU time to its host, and its packets waited 3 s. | A few messages reached all machines alike 27 s after the load. The last machine lost 43% to its host. | Slower machines, which lost 33 to 46% to their hosts |
+
+Up to the 90% mark, each phase is within 1.4 times its limit. A typical message takes twice its limit of 70 ms.
+
+**What stands in the way.** It is now the tail. In each phase the last machines are those whose hosts took a third to two thirds of their CPU time, and about 2,000 phones share such a machine.
+They probably also set the p99 of 913 ms, since they hold over 1% of the phones. We have not split the waits by machine, so that is a guess. A phone's work cannot be moved to another phone, so only a cheaper phone would help.
+The largest part that is not signatures or packets is the disk, at 17%.
+
+## The first whole
 
 400,000 phones ran on 224 machines of 8 cores, and 30 keepers on machines of 6. The build was e4707088. **The run did not hold,** and its waits come from [a tally in place of the judge](real-machines-with-the-feed.md#the-whole-at-e4707088-it-did-not-hold).
 

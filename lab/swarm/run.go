@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"kestrel.example/skein/lab/report"
@@ -50,7 +51,28 @@ func RunSlice(ctx context.Context, c Config) error {
 	case time.Since(c.Zero) > c.Scenario.Deadline().Sub(0):
 		return fmt.Errorf("a run that starts at %s is already over", c.Zero.Format(time.DateTime))
 	}
+	if c.Command == nil {
+		if err := checkOpenFiles(perMachine); err != nil {
+			return err
+		}
+	}
 	return supervise(ctx, c)
+}
+
+// filesPerNode is about how many files an awake node keeps open, with its socket and its record.
+const filesPerNode = 11
+
+// checkOpenFiles fails if the process could not have so many nodes awake at once. Most phones may sleep until the last
+// phase, so a limit that is too low would otherwise end the run only there.
+func checkOpenFiles(nodes int) error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	if needed := uint64(nodes) * filesPerNode; limit.Cur < needed {
+		return fmt.Errorf("%d nodes in one process need about %d open files, but the limit is %d: raise it with ulimit -n, or use more machines", nodes, needed, limit.Cur)
+	}
+	return nil
 }
 
 func (s *Slice) checkIndex() error {
