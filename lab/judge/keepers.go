@@ -91,7 +91,7 @@ func (f *facts) addPushes(pushes []push) {
 	}
 }
 
-// checkKeeperSyncs judges those that ended in one life. The worker's skipped must be that life's.
+// checkKeeperSyncs judges those that ended in one life. The worker's field skipped must be that life's.
 func (w *worker) checkKeeperSyncs(t *thread, life int) {
 	if len(t.keeperSyncs) == 0 {
 		return

@@ -9,7 +9,7 @@ import (
 // This file is the rule on late messages. A mark excuses nothing: a message may come after those that follow it only if
 // the member was entitled to go without it (skipmarker.go), and then it must be marked.
 
-// countLate judges a marked entry. The worker's skipped must be that of its life.
+// countLate judges a marked entry. The worker's field skipped must be that of its life.
 //
 // Nobody knows what a lost message followed, so from its first gap on a member may mark what turns out to be in order.
 // A member from now inherits that doubt with its start. Otherwise it may mark only history, and what is lower than

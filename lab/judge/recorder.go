@@ -145,7 +145,7 @@ func (r *Recorder) GotMarked(now mono.Time, channel int, seq plan.Seq, marks Mar
 }
 
 // GaveUp notes that the app was told of an ID that its node has given up. seq is the message with that ID,
-// or plan.Corrupt if the driver knows of none. The record skips nothing.
+// or plan.Corrupt if the driver knows of none. The record excuses no absence.
 func (r *Recorder) GaveUp(now mono.Time, channel int, seq plan.Seq) {
 	r.seek(now, channel)
 	r.put(opGaveUp, int64(seq))
@@ -199,12 +199,12 @@ func (r *Recorder) SkippedEarlier(then mono.Time, channel int, seqs []plan.Seq, 
 }
 
 // Began notes that an app that joined from now has started. It is for a driver that cannot tell what the
-// members it met had, and skips all that anybody had.
+// members it met had, and excuses the app from all that anybody had.
 func (r *Recorder) Began(now mono.Time, channel int) { r.skip(now, channel, 0, 0, began) }
 
 // Gap notes that the app was told of messages that it will not get. It is for a driver that cannot tell
-// which, or who holds them, and skips all but those of members that keep everything and are never hit.
-// ref is the product's name for what was given up, or zero. If that is a message, nothing written after it is skipped.
+// which, or who holds them, and excuses the app from all but those of members that keep everything and are never hit.
+// ref is the product's name for what was given up, or zero. If that is a message, nothing written after it is excused.
 func (r *Recorder) Gap(now mono.Time, channel int, ref uint64) {
 	r.seek(now, channel)
 	r.put(opSkipped, int64(ref), 0, int64(gap))

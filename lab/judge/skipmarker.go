@@ -63,7 +63,7 @@ type skipped struct {
 	refillable set
 }
 
-// skip sets the worker's skipped to that of a life.
+// skip sets the worker's field skipped to that of a life.
 func (w *worker) skip(t *thread, index int) {
 	c, v, l := w.ledgers[t.channel], &w.skipped, &t.lives[index]
 	v.all, v.free, v.unread = v.all.empty(t.messages), v.free.empty(t.messages), v.unread.empty(t.messages)

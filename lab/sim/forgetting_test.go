@@ -57,7 +57,7 @@ func advance(t *testing.T, r *run, until mono.Time) {
 	}
 }
 
-// Otherwise a later report would not skip that history, and it would count among the trimmed entries.
+// Otherwise a later report would not excuse that history, and it would count among the trimmed entries.
 func TestEntriesTrimmedUnreadDoNotSettleHistoryFromBeforeAWipe(t *testing.T) {
 	t.Parallel()
 	r := twoPhones(t, `faults = [{ kind = "wipe", at = "5s", for = "2s", count = 1 }]`)

@@ -292,7 +292,7 @@ func (m *member) checkFollowsPreviews(s *seat, sent sending) {
 
 // noteSkip follows the app's being told of a gap, and reports whether that is one which it has asked for. The app is then owed
 // nothing that the gap stands for, except its own messages and the last that it has previewed since its node started.
-// Those may come late, so they are skipped with the rest, and owed again as a refill.
+// Those may come late, so they are excused with the rest, and owed again as a refill.
 func (m *member) noteSkip(s *seat, id wire.ID) bool {
 	if m.chaos == nil || m.chaos.previewer == nil || !s.channel.SkippedOver(id) {
 		return false

@@ -116,7 +116,7 @@ func (a *app) record(e record.Event) bool {
 }
 
 func (a *app) note(kind record.Kind, channel int, id wire.ID) {
-	// A node that starts says again what the app has on record, and a later time would skip more.
+	// A node that starts says again what the app has on record, and a later time would excuse more.
 	if _, began := a.ledger.Began[int32(channel)]; kind == record.Began && began || kind == record.Gap && a.ledger.Gaps[id] {
 		return
 	}

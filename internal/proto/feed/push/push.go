@@ -3,6 +3,8 @@
 //
 // Each keeper has the channel's table of subscriptions, and knows how far its own log has been pushed. The one that acts
 // pushes as soon as a sibling has the news too. The others ask it how far it has come, and push themselves if it does not.
+//
+// A subscription asks either for the channel's newest message (sweep.go), or for each message that mentions its key (mentionlog.go).
 package push
 
 import (

@@ -47,7 +47,7 @@ type Member interface {
 	Stays(p *mesh.Peer) bool
 	// Calls returns what calls to keepers are made with.
 	Calls() rpc.Config
-	// Client returns nil but between UseFleet and DropFleet.
+	// Client returns the channel's [rpc.Client] between UseFleet and DropFleet, and otherwise nil.
 	Client() *rpc.Client
 	UseFleet(*fleet.List)
 	DropFleet()

@@ -36,7 +36,7 @@ type kept struct {
 // Saved takes the member's newest message.
 func (g *Client) Saved(id wire.ID) { g.kept.newest = id }
 
-// RecallSaved reads which that is, unless the fleet client is at one.
+// RecallSaved reads the ID of the member's newest message from the folder, unless Saved has given one.
 func (g *Client) RecallSaved(fs disk.FS, channel wire.ChannelID) {
 	if g.kept.newest == (wire.ID{}) && g.config.Settings.Sent {
 		note, _ := folder.LoadLastSent(fs, channel) // without it, the next message covers the earlier ones

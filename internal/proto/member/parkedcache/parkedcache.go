@@ -2,7 +2,7 @@
 // between them. A phone runs it in a kept channel.
 //
 // A branch that is fetched from its head down enters the log only once all of it has come, which may take many wakes.
-// The note is a cache: it is never synced, and what it brings back is verified like any arrival.
+// The stored [Note] is a cache: it is never synced, and what it brings back is verified like any arrival.
 package parkedcache
 
 import (
