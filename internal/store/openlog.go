@@ -14,7 +14,7 @@ import (
 )
 
 // recoverLog scans segments for as long as each follows the last, and leaves an active one.
-func (s *Store) recoverLog(next logfile.Origin, visit client) error {
+func (s *Store) recoverLog(next logfile.Origin, visit recordVisitor) error {
 	for {
 		g := newSegment(next.Number, next.Start)
 		s.segments = append(s.segments, g)
@@ -40,7 +40,7 @@ func (s *Store) recoverLog(next logfile.Origin, visit client) error {
 }
 
 // recoverSegment scans g's log, cuts off what it cannot use, and syncs the rest.
-func (s *Store) recoverSegment(g *segment, visit client) error {
+func (s *Store) recoverSegment(g *segment, visit recordVisitor) error {
 	name := s.name(g.Number, logfile.LogSuffix)
 	file, err := s.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {

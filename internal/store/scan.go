@@ -11,8 +11,8 @@ import (
 	"kestrel.example/skein/internal/store/paged"
 )
 
-// client is shown a record's number and bundle, and which of its messages it skips.
-type client func(record int, b *wire.Bundle, skipped *logfile.Skips)
+// recordVisitor is shown a record's number and bundle, and which of its messages it skips.
+type recordVisitor func(record int, b *wire.Bundle, skipped *logfile.Skips)
 
 // scanner fills a segment's table from its log.
 type scanner struct {
@@ -27,7 +27,7 @@ type scanner struct {
 	live    bool
 	damaged []damage
 	// visit, unless nil, is shown each good bundle.
-	visit client
+	visit recordVisitor
 }
 
 // run stops at a torn tail, or at damage that leaves too little to ask for the bundle again.
@@ -157,7 +157,7 @@ type scanResult struct {
 }
 
 // rescan reads the durable records that g sums up. It changes nothing in the store.
-func (s *Store) rescan(g *logfile.Summary, visit client) (scanResult, error) {
+func (s *Store) rescan(g *logfile.Summary, visit recordVisitor) (scanResult, error) {
 	scan := s.rescanner(g)
 	scan.visit = visit
 	if err := scan.scanFile(); err != nil {

@@ -63,7 +63,7 @@ func TestSyncJustBeforeAWipeIsJudgedByTheSkipMarkersOfThatLife(t *testing.T) {
 		s.hit(scenario.Wipe, bob, 7.01, 8)
 		s.phones[bob].SetBack(at(7.01), judge.Wiped)
 		if skipped {
-			s.phones[bob].SkippedEarlier(at(7), 0, []plan.Seq{0}, judge.Before)
+			s.phones[bob].ExcusedEarlier(at(7), 0, []plan.Seq{0}, judge.Before)
 		}
 		s.phones[cat].Woke(at(20))
 		s.get(20, 0, bob, cat)

@@ -26,7 +26,7 @@ func threeMessages(t *testing.T, channel string) *stage {
 func TestLateMessages(t *testing.T) {
 	giveUp := func(s *stage) { // message 1, which stands for message 0 too
 		s.phones[cat].GaveUp(at(5), 0, 1)
-		s.phones[cat].SkipState(at(5), 0, []plan.Seq{0, 1}, judge.Unheld)
+		s.phones[cat].Excused(at(5), 0, []plan.Seq{0, 1}, judge.Unheld)
 		s.get(6, 2, cat)
 	}
 	late := func(s *stage, now float64, seqs ...plan.Seq) {
@@ -75,7 +75,7 @@ func TestLateMessages(t *testing.T) {
 		}},
 		"a gap that names history": {want: report.Promises{WronglyMissing: 1}, play: func(s *stage) {
 			giveUp(s)
-			s.phones[cat].SkipState(at(6), 0, []plan.Seq{1}, judge.Needless)
+			s.phones[cat].Excused(at(6), 0, []plan.Seq{1}, judge.Needless)
 		}},
 		"a gap that names a delivered message": {want: report.Promises{WronglyMissing: 1}, play: func(s *stage) {
 			for seq := range plan.Seq(3) {
@@ -95,7 +95,7 @@ func TestLateMessages(t *testing.T) {
 func TestMemberFromNowMayGetHistoryMarked(t *testing.T) {
 	s := threeMessages(t, ", from_now_share = 1")
 	s.hit(scenario.Join, cat, 2.5, 2.5)
-	s.phones[cat].SkipState(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
+	s.phones[cat].Excused(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
 	s.get(4, 2, cat)
 	s.phones[cat].GotMarked(at(50), 0, 1, judge.Late)
 	if r := s.judge(t); r.Broken() || r.Late != 1 || r.Skipped != 1 || r.Faults[0].CatchUpS.Max != 0 {
@@ -106,7 +106,7 @@ func TestMemberFromNowMayGetHistoryMarked(t *testing.T) {
 func TestMemberFromNowMayNotMarkWhatCameAfterItsStart(t *testing.T) {
 	s := threeMessages(t, ", from_now_share = 1")
 	s.hit(scenario.Join, cat, 2.5, 2.5)
-	s.phones[cat].SkipState(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
+	s.phones[cat].Excused(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
 	s.phones[cat].GotMarked(at(4), 0, 2, judge.Late)
 	if r := s.judge(t); r.Promises != (report.Promises{WronglyLate: 1}) {
 		t.Errorf("%+v", r.Promises)
@@ -117,7 +117,7 @@ func TestMemberFromNowMayMarkOnlyWhatIsLowerThanAMarkedEntry(t *testing.T) {
 	for height, want := range map[uint64]report.Promises{4: {}, 5: {WronglyLate: 1}} {
 		s := threeMessages(t, ", from_now_share = 1")
 		s.hit(scenario.Join, cat, 2.5, 2.5)
-		s.phones[cat].SkipState(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
+		s.phones[cat].Excused(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
 		var marker judge.Marker
 		s.phones[cat].GotMarked(at(3), 0, 1, marker.Next(5, true, false))
 		s.phones[cat].GotMarked(at(4), 0, 2, marker.Next(height, true, false))
@@ -134,11 +134,11 @@ func TestMemberFromNowInheritsDoubtOnlyWithItsStart(t *testing.T) {
 		s.hit(scenario.Join, bob, 0.5, 0.5)
 		s.hit(scenario.Wipe, bob, 10, 11)
 		s.phones[bob].SetBack(at(10), judge.Wiped)
-		s.phones[bob].SkipState(at(12), 0, []plan.Seq{0, 1}, judge.Before)
+		s.phones[bob].Excused(at(12), 0, []plan.Seq{0, 1}, judge.Before)
 		s.phones[bob].GotMarked(at(13), 0, 1, bobs.Next(5, true, false))
 		s.phones[bob].GotMarked(at(14), 0, 2, bobs.Next(4, true, false))
 		s.hit(scenario.Join, cat, 2.5, 2.5)
-		s.phones[cat].SkipState(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
+		s.phones[cat].Excused(at(2.6), 0, []plan.Seq{0, 1}, judge.Before)
 		cats.Inherit(inherited)
 		s.phones[cat].GotMarked(at(14), 0, 2, cats.Next(4, true, false))
 		if r := s.judge(t); r.Promises != want {

@@ -24,7 +24,7 @@ func TestFollowerOfADestroyedMessageIsOwedInATracedRun(t *testing.T) {
 		s.write(1, ann, 0)
 		s.write(2, ann, 1)
 		s.hit(scenario.Vanish, ann, 3, 3)
-		s.phones[bob].SkipState(at(40), 0, []plan.Seq{0}, judge.Unheld)
+		s.phones[bob].Excused(at(40), 0, []plan.Seq{0}, judge.Unheld)
 		s.get(41, 1, bob)
 		s.expectUnder(t, judge.Options{Traced: traced}, report.Promises{Lost: lost})
 	}

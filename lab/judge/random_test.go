@@ -151,7 +151,7 @@ func (y *toy) skip(now mono.Time, phone int, messages []name) {
 		}
 	}
 	slices.Sort(seqs)
-	y.phones[phone].SkipState(now, messages[0].channel, seqs, grounds)
+	y.phones[phone].Excused(now, messages[0].channel, seqs, grounds)
 	if grounds != judge.Before {
 		y.phones[phone].GaveUp(now, last.channel, last.seq)
 		mine.gaps = append(mine.gaps, note{name: last, at: now})

@@ -181,8 +181,8 @@ func (r *Recorder) Missing(now mono.Time, channel int, ref uint64, holders []int
 	}
 }
 
-// SkipState notes that the app may not get some messages, which must be in ascending order.
-func (r *Recorder) SkipState(now mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
+// Excused notes that the app may not get some messages, which must be in ascending order.
+func (r *Recorder) Excused(now mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
 	for len(seqs) > 0 {
 		run := 1
 		for run < len(seqs) && seqs[run] == seqs[run-1]+1 {
@@ -193,9 +193,9 @@ func (r *Recorder) SkipState(now mono.Time, channel int, seqs []plan.Seq, ground
 	}
 }
 
-// SkippedEarlier is SkipState for a moment that the app has since been set back from. Its present life gains nothing.
-func (r *Recorder) SkippedEarlier(then mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
-	r.SkipState(then, channel, seqs, grounds|inEndedLife)
+// ExcusedEarlier is Excused for a moment that the app has since been set back from. Its present life gains nothing.
+func (r *Recorder) ExcusedEarlier(then mono.Time, channel int, seqs []plan.Seq, grounds Grounds) {
+	r.Excused(then, channel, seqs, grounds|inEndedLife)
 }
 
 // Began notes that an app that joined from now has started. It is for a driver that cannot tell what the

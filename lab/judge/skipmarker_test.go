@@ -12,7 +12,7 @@ import (
 // In each case Ann writes three messages, one a second, and Bob gets them. Cat joins from now at 3.5 s.
 func TestShortMemories(t *testing.T) {
 	skip := func(s *stage, grounds judge.Grounds, seqs ...plan.Seq) {
-		s.phones[cat].SkipState(at(5), 0, seqs, grounds)
+		s.phones[cat].Excused(at(5), 0, seqs, grounds)
 	}
 	for name, c := range map[string]struct {
 		play             func(*stage)
@@ -60,7 +60,7 @@ func TestShortMemories(t *testing.T) {
 			s.get(5.5, 2, cat)
 			s.hit(scenario.Wipe, cat, 6, 7)
 			s.phones[cat].SetBack(at(6), judge.Wiped)
-			s.phones[cat].SkippedEarlier(at(5), 0, []plan.Seq{0, 1}, judge.Before)
+			s.phones[cat].ExcusedEarlier(at(5), 0, []plan.Seq{0, 1}, judge.Before)
 		}},
 		"a report that a wipe made the app forget": {want: report.Promises{Lost: 3}, play: func(s *stage) {
 			skip(s, judge.Unheld, 0, 1, 2)

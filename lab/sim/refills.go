@@ -120,7 +120,7 @@ func (r *run) noteUnrefilled() {
 	for _, m := range r.members {
 		for i := range m.seats {
 			if s := &m.seats[i]; s.refillableSince != 0 && r.now.Sub(s.refillableSince) >= refillSlack {
-				m.recorder.SkipState(max(m.clock, r.now), s.index, m.refillable(s), judge.Refillable)
+				m.recorder.Excused(max(m.clock, r.now), s.index, m.refillable(s), judge.Refillable)
 			}
 		}
 	}

@@ -266,7 +266,7 @@ func (r *Reader) holderFor(s *slice, h *holder) *holder {
 
 // slicers returns the holders that may be asked for a slice. A busy keeper would admit the last few as short reads, and send them late.
 func (r *Reader) slicers(now mono.Time) []*holder {
-	nearEnd := len(r.helpers) > 1 && r.cut+keepersLead > r.watermark()
+	nearEnd := len(r.helpers) > 1 && r.cut+keepersLead > r.lastSliceFrom()
 	unfit := func(h *holder) bool {
 		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || topOf(h.heads) <= r.handed)
 	}
@@ -322,9 +322,9 @@ func (r *Reader) isLate(now mono.Time, d *read) bool {
 // mayBeginAtPosition reports whether the first slice can be asked for. Until some of it has come, it begins at the member's position.
 func (r *Reader) mayBeginAtPosition(s *slice) bool { return s.after != (wire.ID{}) || !r.Verifying() }
 
-// watermark returns the height at which the last slice begins. That is the top of the logs that are up to date, which have grown since
+// lastSliceFrom returns the height at which the last slice begins. That is the top of the logs that are up to date, which have grown since
 // the keepers named their heads. It takes the lowest of those tops, so that any of the holders can send any slice.
-func (r *Reader) watermark() uint64 {
+func (r *Reader) lastSliceFrom() uint64 {
 	highest := r.goal()
 	for _, h := range r.helpers {
 		highest = max(highest, h.top)
@@ -346,7 +346,7 @@ func (r *Reader) cutSlice(span uint64, holders int) *slice {
 		r.slices, r.cut = append(r.slices, s), through
 		return s
 	}
-	end := max(r.watermark(), r.cut)
+	end := max(r.lastSliceFrom(), r.cut)
 	if end-r.cut > span*uint64(holders) {
 		return add(r.cut + span)
 	}

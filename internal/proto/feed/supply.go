@@ -71,6 +71,6 @@ func (r *Reader) HelpersWanted(now mono.Time) int {
 	if r.Late && !r.Slicing() || !slicesOn && !r.outruns(now) && !r.triesAnother(now) {
 		return 0
 	}
-	slicesLeft := 2 + (max(r.watermark(), r.Cut())-r.Cut())/max(r.span, firstSpan)
+	slicesLeft := 2 + (max(r.lastSliceFrom(), r.Cut())-r.Cut())/max(r.span, firstSpan)
 	return max(int(min(uint64(3*r.width(now)), maxHelpers, slicesLeft))-len(r.helpers), 0)
 }
