@@ -12,7 +12,8 @@ from backups import backup, restore
 from feeds import *
 from owned_club import OWNER
 
-TICKET_FIELDS = {"server's key": 5, "time": 39, "secret": 50, "sealed part": 100}
+# The file has the phone's key, and then a ticket for each keeper. These are offsets in a ticket.
+KEY_SIZE, TICKET_FIELDS = 32, {"server's key": 5, "time": 39, "secret": 50, "sealed part": 100}
 
 
 def case(net: Net) -> tuple[bool, str]:
@@ -38,7 +39,7 @@ def case(net: Net) -> tuple[bool, str]:
 
     def invert(offset: int) -> None:
         data = bytearray(file.read_bytes())
-        for at in range(offset, len(data), len(data) // 3):
+        for at in range(KEY_SIZE + offset, len(data), (len(data) - KEY_SIZE) // 3):
             data[at] ^= 0xff
         file.write_bytes(data)
 
