@@ -36,8 +36,8 @@ type Walk struct {
 	Found []wire.ID
 	// edge holds the IDs at which the walk goes on, in ascending order.
 	edge []marked
-	// lacking counts those of them that the reader lacks.
-	lacking int
+	// lacking holds those of them that the reader lacks, in ascending order.
+	lacking []wire.ID
 	// read counts the bytes that the present step has loaded.
 	read int
 }
@@ -74,14 +74,14 @@ func (w *Walk) Begin(roots, has []wire.ID) {
 func (w *Walk) Step() bool {
 	w.read = 0
 	for i := 0; i < walkStep && w.read < walkBytes; i++ {
-		if w.lacking == 0 || w.Hasty && w.farFromLacking() {
-			w.edge = nil
+		if len(w.lacking) == 0 || w.Hasty && w.farFromLacking() {
+			w.edge, w.lacking = nil, nil
 			slices.Reverse(w.Found)
 			return true
 		}
 		next := w.edge[len(w.edge)-1]
 		w.edge = w.edge[:len(w.edge)-1]
-		w.count(next, -1)
+		w.setLacking(next.id, false)
 		w.visit(next)
 	}
 	return false
@@ -89,11 +89,7 @@ func (w *Walk) Step() bool {
 
 // farFromLacking must not be called unless the edge has a lacking ID.
 func (w *Walk) farFromLacking() bool {
-	at := len(w.edge) - 1
-	for !w.lacks(w.edge[at]) {
-		at--
-	}
-	return w.edge[at].id.Height+walkLead < w.edge[len(w.edge)-1].id.Height
+	return w.lacking[len(w.lacking)-1].Height+walkLead < w.edge[len(w.edge)-1].id.Height
 }
 
 func (w *Walk) visit(m marked) {
@@ -126,19 +122,22 @@ func (w *Walk) note(id wire.ID, with mark) {
 	at, found := slices.BinarySearchFunc(w.edge, id, func(m marked, id wire.ID) int { return m.id.Compare(id) })
 	switch {
 	case found:
-		w.count(w.edge[at], -1)
 		w.edge[at].mark = max(w.edge[at].mark, with)
 	case id.Height >= w.Floor || among(w.Wanted, id):
 		w.edge = slices.Insert(w.edge, at, marked{id, with})
 	default:
 		return
 	}
-	w.count(w.edge[at], 1)
+	w.setLacking(id, w.lacks(w.edge[at]))
 }
 
-func (w *Walk) count(m marked, change int) {
-	if w.lacks(m) {
-		w.lacking += change
+func (w *Walk) setLacking(id wire.ID, lacks bool) {
+	at, listed := slices.BinarySearchFunc(w.lacking, id, wire.ID.Compare)
+	switch {
+	case lacks && !listed:
+		w.lacking = slices.Insert(w.lacking, at, id)
+	case !lacks && listed:
+		w.lacking = slices.Delete(w.lacking, at, at+1)
 	}
 }
 
