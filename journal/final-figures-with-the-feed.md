@@ -19,7 +19,7 @@ Real runs had a 32-core EPYC with no other work, in five series, each on a fresh
 A first series at ab9cb656 ([rows](../bench/results/goodput-ab9cb656.csv)) had a best goodput of 81, 79 and 86 thousand, against 36, 39 and 50 for aa13b6f9. [af7c9761 once had 105 to 120](overload-with-the-feed.md), so this looked like a regression.
 In the second series af7c9761 had only 65, 100 and 90, against 92, 84 and 81 at the same two rates. So the machine probably made that difference.
 
-**The drain has got worse, and the cause was not traced.** These are the seconds after 700 messages a second, until the last phone had everything:
+**The drain has got worse, and [is only partly traced](slow-drain-after-overload.md).** These are the seconds after 700 messages a second, until the last phone had everything:
 
 | Commit | Limit | Runs |
 | --- | --- | --- |
