@@ -3,13 +3,14 @@
 A model that wrote none of the code listed the promises, recorded what clients sent and got while nodes failed under load, and checked each record.
 **It found no lost message and no wrong answer.** It found one hang, which is fixed. One run failed because its fleet got stuck, as the manual says it may.
 
-All runs are of real processes on ten cores of a shared machine, whose load was 25 to 115 on 32 cores. So the times say little. There were three builds:
+All runs are of real processes on ten cores of a shared machine, whose load was 25 to 115 on 32 cores. So the times say little. There were four builds:
 
 | Build | Commit | What it adds |
 | --- | --- | --- |
 | A | 11c24e80 | |
 | B | 22f48d66 | Renamed packages |
 | C | 9a66396b | Tickets are bound to their key, all watchers of a keeper that is cut off are told at once, and a skip lists its markers in order |
+| D | 8e04eedb | Renamed identifiers, and a faster step in a long walk |
 
 ## The promises
 
@@ -43,6 +44,7 @@ Half of the phones never stay awake for over 5 s, and the longest stay was 4.85 
 | A | 110402, 24 phones, 100 a second, `owned,hasty,nat,trip=80` | 106,944 | 224 | 41 s | Passed |
 | B | 110407, 50 phones, 300 a second | 659,950 | 244 | 23 s | Passed |
 | C | 110410, 20 phones, 100 a second | 89,420 | 96 | 11 s | Passed |
+| D | 110412, 20 phones, 100 a second | 89,420 | 99 | 8 s | Passed |
 
 The second and third runs fell behind on the crowded cores: the awake phones' p99 wait was 16 and 25 s. We did not repeat them on quiet ones.
 
@@ -106,11 +108,12 @@ Two further runs ended early on slips in the cases' own set-up. We dropped a cas
 ## The README's two commands
 
 In a fresh clone of A, the demo kept every promise, and took 40 s with its build. `go test ./...` passed, in 9 minutes on five shared cores. It used 24 minutes of CPU, where the README then said about 7.
+Both passed again in a fresh clone of d779969e, which is C with some identifiers renamed. The tests then took 5 minutes 41 s on ten cores, and 25 minutes of CPU.
 
 ## What we did not run
 
 - Anything over about 170 nodes, or on more than one machine. So no keeper had thousands of watchers or readers.
-- The README's commands on B or C, and the runs above that name only A or B on C.
+- Each run on the builds that its row does not name. So most of them ran before D.
 - The rest of `cases/run`, the browser, attachments, mentions, and the race detector.
 - The open cases. [The known issues](../docs/known-issues.md) stand, among them one fault of order whose cause is not known.
 - A search whose holder is several links away from a phone that wakes briefly, and the new cases' `control` runs.
