@@ -117,3 +117,19 @@ Both passed again in a fresh clone of d779969e, which is C with some identifiers
 - The rest of `cases/run`, the browser, attachments, mentions, and the race detector.
 - The open cases. [The known issues](../docs/known-issues.md) stand, among them one fault of order whose cause is not known.
 - A search whose holder is several links away from a phone that wakes briefly, and the new cases' `control` runs.
+
+## All cases, and fresh seeds
+
+The author of some of the changes ran these afterwards, so they are not part of the independent check.
+
+**`cases/run` at 5832ab41: 786 of 801 passed.** The machine's load was about 200 on 32 cores. Of the other 15, two are known issues, and we looked into thirteen.
+
+| Cases | What we found |
+| --- | --- |
+| `redaction/stale_purge_bans_or_fails` | [A bug](bugs/a-lifted-ban-still-refuses.md), which is fixed |
+| `fleet_operations/stalled_keeper_fails_health_check` | The case often held up no read of its keeper. It now waits until it has, and passed 9 times of 9. A second reader checked the change. |
+| `upgrade/mentions_beside_old_nodes` | The runner gave it the wrong release. It passes with the right one. |
+| `connectivity/node_past_listing_limit_stays_quiet` | It ran out of time twice while creating 8,200 channels. It then passed in 194 s, beside aa13b6f9 in 195. |
+| Six that did not reach their setting, and three that failed on a time limit: `leaving/waits_for_refill_of_a_gap`, `promises/feed_keeper_fails_in_a_read` and `promises/followers_are_summoned` | All passed, unchanged, on a quieter machine. We did not run the last release under the same load, so we have not shown that the load was the only cause. |
+
+**Of 2,000 fresh seeds at 77de1540, two failed.** They ran in ten modes. Both failures, 118013074 and 118013080, are of phones that wake briefly behind tunnels, which is a known issue. Neither is traced, and both are now expected failures.

@@ -45,9 +45,11 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	for seed, story := range map[int64]string{
-		72000176: "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
-		93300137: "the fleet has lost the channel, and its two members are never awake together for long enough to link",
-		91019992: "the fleet has lost the channel, and all its members are brief wakers in tunnels",
+		72000176:  "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
+		93300137:  "the fleet has lost the channel, and its two members are never awake together for long enough to link",
+		91019992:  "the fleet has lost the channel, and all its members are brief wakers in tunnels",
+		118013074: "a phone ends with parked messages, and calls nothing missing (not traced)",
+		118013080: "after the operator has accepted a loss, one of two members never gets 21 messages (not traced)",
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
 			t.Parallel()

@@ -82,6 +82,16 @@ func (p *poll) refusal() (r fleet.Refusal) {
 	return r
 }
 
+// forgetBans asks those keepers again at once that have said that they do not serve the member. It follows a new record, which may
+// have lifted a ban. The app would otherwise be told of that refusal for up to longestPause more.
+func (p *poll) forgetBans() {
+	for seat := range p.voters {
+		if v := &p.voters[seat]; v.refusal == fleet.Barred {
+			*v = voter{call: v.call}
+		}
+	}
+}
+
 // willing counts the keepers that answer, and do not refuse for good.
 func (p *poll) willing(g *channelCaller) (willing int) {
 	for seat, v := range p.voters {

@@ -153,6 +153,12 @@ func (v *Client) tickRecords(now mono.Time) {
 		if v.talk.given, v.talk.counter = false, nil; v.own != 0 && v.current {
 			v.want(now)
 		}
+		for _, r := range v.rounds {
+			r.forgetBans()
+		}
+		if v.deposit != nil {
+			v.deposit.forgetBans()
+		}
 	}
 	v.own = recordSync.Digest()
 	seat, named := v.differing(v.own)
