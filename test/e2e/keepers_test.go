@@ -3,12 +3,14 @@
 package e2e_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -132,6 +134,9 @@ func newKeeperSites(t *testing.T) (sites []*keeperSite) {
 func (s *keeperSite) start(t *testing.T) *skein.Keeper {
 	wall := func() time.Time {
 		if !s.hang.TryRLock() {
+			if bytes.Contains(debug.Stack(), []byte("front.(*front).turn")) { // a front reads this clock too, but never the disk
+				return time.Now()
+			}
 			s.waiting.Add(1)
 			s.hang.RLock()
 		}
