@@ -31,6 +31,6 @@
 //   - Losses: disk, mending, recovery, returns.
 //   - Roles: owned, compared.
 //   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, helping, leftover.
-//   - Previews: preview, skip.
+//   - Previews: preview, previewedheads, skip, skipbehind.
 //   - At a keeper: keeper, hosting, deposits, board, handon, expiredcut, unopened.
 package engine

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// This file connects package preview to a channel. skip.go has the rest.
+// This file connects package preview to a channel. previewedheads.go, skip.go and skipbehind.go have the rest.
 
 // ErrOldKeepers means that the keepers know no previews.
 var ErrOldKeepers = rpc.ErrOldKeepers
@@ -183,20 +183,4 @@ func (v *visited) VerifyPage(raws [][]byte, done func(mono.Time, []*wire.Bundle)
 		c.touch()
 		done(now, genuine)
 	})
-}
-
-// previewedDeps returns what a message with a payload of that size must cite for the sake of previews.
-func (c *Channel) previewedDeps(payload int) ([]wire.ID, error) {
-	heads := c.seen.Heads()
-	if len(heads) > wire.DepsWith(payload)/2 {
-		return nil, fmt.Errorf("%w: the preview ends in %d branches, which are too many for one message to follow: sync first", ErrBusy, len(heads))
-	}
-	return heads, nil
-}
-
-// awaitsPreviewed reports whether the member's messages follow a preview that the feed is about to bring. To park them meanwhile
-// would start a search for it.
-func (c *Channel) awaitsPreviewed() bool {
-	v := c.client
-	return v != nil && (c.onVisit || c.fed) && c.seen.Ahead() && v.Deposits() && !v.Stuck() && (v.Pulling() || !v.Current() && !v.Idle())
 }

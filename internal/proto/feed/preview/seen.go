@@ -15,9 +15,6 @@ import (
 // The heads are on disk before the app gets the page, and stay there while an unlogged message cites them. A start could
 // otherwise not tell such a message from one whose ancestors were lost to damage.
 
-// MaxShown is how many of the last previewed messages a member remembers by their IDs. A restart leaves only those that a skip has spared.
-const MaxShown = 1000
-
 // Seen is what one member has previewed.
 type Seen struct {
 	log      *store.Store
@@ -28,11 +25,7 @@ type Seen struct {
 	heads, cited []wire.ID
 	// storing holds the pages that wait for a commit.
 	storing []*notedPage
-	// order holds the keys of shown, oldest first.
-	shown map[wire.ID]bool
-	order []wire.ID
-	// spared is the Spared of the settings, less some that the log has since.
-	spared []wire.ID
+	shownMessages
 }
 
 type notedPage struct {
@@ -42,7 +35,8 @@ type notedPage struct {
 
 // NewSeen takes up what the settings hold.
 func NewSeen(log *store.Store, settings *folder.Settings, amend func(func(*folder.Settings))) *Seen {
-	s := &Seen{log: log, settings: settings, amend: amend, heads: slices.Clone(settings.Previewed), spared: settings.Spared}
+	s := &Seen{log: log, settings: settings, amend: amend, heads: slices.Clone(settings.Previewed)}
+	s.spared = settings.Spared
 	for _, b := range log.Outbox() {
 		s.Saved(b)
 	}
@@ -90,20 +84,6 @@ func (s *Seen) store() {
 	s.amend(func(settings *folder.Settings) { settings.Previewed = all })
 }
 
-func (s *Seen) remember(entries []store.Entry) {
-	if s.shown == nil {
-		s.shown = map[wire.ID]bool{}
-	}
-	for _, e := range entries {
-		if id := e.Message.ID; !s.shown[id] {
-			s.shown[id], s.order = true, append(s.order, id)
-		}
-	}
-	for ; len(s.order) > MaxShown; s.order = s.order[1:] {
-		delete(s.shown, s.order[0])
-	}
-}
-
 // Heads returns what the member's next message must cite beside the heads of its log, in ascending order.
 func (s *Seen) Heads() []wire.ID { return slices.DeleteFunc(slices.Clone(s.heads), s.log.Had) }
 
@@ -125,11 +105,7 @@ func (s *Seen) Saved(b *wire.Bundle) {
 
 // Committed drops the heads that have served their purpose. Once retention had made the log forget one, it would seem to be lacking again.
 func (s *Seen) Committed() {
-	for len(s.spared) > 0 && (s.log.Had(s.spared[0]) || s.spared[0].Height < s.floor()) {
-		if s.spared = s.spared[1:]; len(s.spared) == 0 {
-			s.amend(func(settings *folder.Settings) { settings.Spared = nil })
-		}
-	}
+	s.dropSpared()
 	sent := len(s.cited) > 0 && len(s.log.Outbox()) == 0
 	if sent {
 		s.cited = nil
@@ -149,40 +125,4 @@ func (s *Seen) Ahead() bool {
 func (s *Seen) Stored(id wire.ID) bool {
 	_, found := slices.BinarySearchFunc(s.settings.Previewed, id, wire.ID.Compare)
 	return found
-}
-
-// Shown reports whether id is among the last MaxShown messages that were previewed.
-func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] }
-
-// Wanted returns, latest first, the previewed messages that the log lacks and a skip must not leave out. That goes for all above what the
-// member has trimmed, and above its start. An earlier skip's height is no bound: it may lie above a side branch that was not skipped.
-func (s *Seen) Wanted() []wire.ID {
-	ids := slices.Clone(s.order)
-	for _, page := range s.storing { // the app gets these before a skip that begins now has ended
-		for _, e := range page.entries {
-			ids = append(ids, e.Message.ID)
-		}
-	}
-	slices.Reverse(ids)
-	ids = append(ids, slices.DeleteFunc(slices.Clone(s.spared), s.Shown)...)
-	floor := s.floor()
-	return slices.DeleteFunc(ids, func(id wire.ID) bool { return id.Height < floor || s.log.Has(id) })
-}
-
-func (s *Seen) floor() uint64 { return max(s.log.Watermark(), s.log.SkipState().Start) }
-
-// Spare has the Wanted messages stored with a skip. That may leave some to the newer part, and the member may restart and skip again before it has read so far.
-func (s *Seen) Spare() {
-	wanted := s.Wanted()
-	if wanted = wanted[:min(len(wanted), MaxIDs)]; !slices.Equal(wanted, s.settings.Spared) {
-		s.spared = wanted
-		s.amend(func(settings *folder.Settings) { settings.Spared = wanted })
-	}
-}
-
-// Lacking returns up to MaxIDs IDs that the log lacks: the heads that the member's messages cite or will cite, and then the
-// Wanted messages.
-func (s *Seen) Lacking() []wire.ID {
-	ids := slices.DeleteFunc(slices.Concat(s.cited, s.heads, s.Wanted()), s.log.Has)
-	return ids[:min(len(ids), MaxIDs)]
 }

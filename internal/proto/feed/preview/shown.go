@@ -1,0 +1,80 @@
+package preview
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/store"
+)
+
+// MaxShown is how many of the last previewed messages a member remembers by their IDs. A restart leaves only those that a skip has spared.
+const MaxShown = 1000
+
+// shownMessages are the previewed messages that a skip must not leave out.
+type shownMessages struct {
+	// order holds the keys of shown, oldest first.
+	shown map[wire.ID]bool
+	order []wire.ID
+	// spared is the Spared of the settings, less some that the log has since.
+	spared []wire.ID
+}
+
+func (s *Seen) remember(entries []store.Entry) {
+	if s.shown == nil {
+		s.shown = map[wire.ID]bool{}
+	}
+	for _, e := range entries {
+		if id := e.Message.ID; !s.shown[id] {
+			s.shown[id], s.order = true, append(s.order, id)
+		}
+	}
+	for ; len(s.order) > MaxShown; s.order = s.order[1:] {
+		delete(s.shown, s.order[0])
+	}
+}
+
+// dropSpared forgets the spared messages once the log has them all.
+func (s *Seen) dropSpared() {
+	for len(s.spared) > 0 && (s.log.Had(s.spared[0]) || s.spared[0].Height < s.floor()) {
+		if s.spared = s.spared[1:]; len(s.spared) == 0 {
+			s.amend(func(settings *folder.Settings) { settings.Spared = nil })
+		}
+	}
+}
+
+// Shown reports whether id is among the last MaxShown messages that were previewed.
+func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] }
+
+// Wanted returns, latest first, the previewed messages that the log lacks and a skip must not leave out. That goes for all above what the
+// member has trimmed, and above its start. An earlier skip's height is no bound: it may lie above a side branch that was not skipped.
+func (s *Seen) Wanted() []wire.ID {
+	ids := slices.Clone(s.order)
+	for _, page := range s.storing { // the app gets these before a skip that begins now has ended
+		for _, e := range page.entries {
+			ids = append(ids, e.Message.ID)
+		}
+	}
+	slices.Reverse(ids)
+	ids = append(ids, slices.DeleteFunc(slices.Clone(s.spared), s.Shown)...)
+	floor := s.floor()
+	return slices.DeleteFunc(ids, func(id wire.ID) bool { return id.Height < floor || s.log.Has(id) })
+}
+
+func (s *Seen) floor() uint64 { return max(s.log.Watermark(), s.log.SkipState().Start) }
+
+// Spare has the Wanted messages stored with a skip. That may leave some to the newer part, and the member may restart and skip again before it has read so far.
+func (s *Seen) Spare() {
+	wanted := s.Wanted()
+	if wanted = wanted[:min(len(wanted), MaxIDs)]; !slices.Equal(wanted, s.settings.Spared) {
+		s.spared = wanted
+		s.amend(func(settings *folder.Settings) { settings.Spared = wanted })
+	}
+}
+
+// Lacking returns up to MaxIDs IDs that the log lacks: the heads that the member's messages cite or will cite, and then the
+// Wanted messages.
+func (s *Seen) Lacking() []wire.ID {
+	ids := slices.DeleteFunc(slices.Concat(s.cited, s.heads, s.Wanted()), s.log.Has)
+	return ids[:min(len(ids), MaxIDs)]
+}
