@@ -46,7 +46,8 @@ func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error
 		return false, err
 	}
 	// The keys wait where they are. The text goes, and the rest is small.
-	err = errors.Join(fsys.Scrub(storeDir(id)), store.StripOutbox(fsys, storeDir(id), id))
+	confirmed := func(message wire.ID, _ func(wire.ID) bool) bool { return former.Keys.Confirmed(message) }
+	err = errors.Join(fsys.Scrub(storeDir(id)), store.StripOutbox(fsys, storeDir(id), id, confirmed))
 	former.Keys, former.LacksKeys = nil, true
 	_ = saveFormer(fsys, id, former) // without it the next join waits for every member
 	return false, err

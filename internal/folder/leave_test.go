@@ -30,7 +30,7 @@ func TestDeletionThatIsCutShortKeepsTheNewestKeys(t *testing.T) {
 		}
 	}
 	former := settings.Former()
-	former.Keys, err = log.KeepKeys()
+	former.Keys, err = log.KeepKeys(settings.ConfirmedEarly)
 	must(t, errors.Join(err, log.Flush(), log.Close()))
 	d.SetHook(func(op memdisk.Op, name string) error {
 		if op == memdisk.OpRemove && strings.HasSuffix(name, ".keys") {

@@ -26,7 +26,7 @@ func (s *Store) planBatch(c *Commit) {
 	if c.onlyAppends = c.onlyAppends && !jobs && !troubled && !c.scrubs && len(c.batch.Appends) > 0; !c.onlyAppends {
 		return
 	}
-	if o := &s.outbox; c.outbox.Serial != o.Durable.Serial { // past its mark, a message counts only while the log has its cites
+	if o := &s.outbox; c.outbox.Serial != o.Durable.Serial { // past its mark, damage to the log could make a message pass for torn
 		mark := framed.EncodeHeader(nil, []uint64{o.MarkValue(c.outbox.Serial)})
 		c.batch.Appends = append(c.batch.Appends, disk.Append{Name: s.outboxPath(), Parts: [][]byte{mark}})
 	}

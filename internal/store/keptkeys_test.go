@@ -12,6 +12,27 @@ import (
 	"kestrel.example/skein/internal/store/keyring"
 )
 
+func noneEarly(wire.ID, func(wire.ID) bool) bool { return false }
+
+func TestKeysOfEarlyConfirmationsAreKeptAndSalvaged(t *testing.T) {
+	d := memdisk.New()
+	s := openAsAuthor(t, d)
+	confirmed, saved := written(0, 0, 8), written(0, 1, 8)
+	must(t, errors.Join(s.Save(confirmed, "confirmed"), s.Save(saved, "saved"), s.Flush()))
+	early := func(id wire.ID, _ func(wire.ID) bool) bool { return id == confirmed.ID }
+	check := func(kept KeptKeys, err error) {
+		t.Helper()
+		if must(t, err); !kept.Confirmed(confirmed.ID) || kept.Confirmed(saved.ID) {
+			t.Errorf("the confirmed one is kept: %v, and the saved one: %v", kept.Confirmed(confirmed.ID), kept.Confirmed(saved.ID))
+		}
+	}
+	check(s.KeepKeys(early))
+	must(t, s.Close())
+	check(SalvageKeys(d, testDir, testChannel, early))
+	must(t, StripOutbox(d, testDir, testChannel, early))
+	check(SalvageKeys(d, testDir, testChannel, noneEarly))
+}
+
 func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	var sent []*wire.Bundle
@@ -20,7 +41,7 @@ func TestKeptKeysAreThoseOfTheLastConfirmedMessages(t *testing.T) {
 	}
 	unconfirmed := written(0, len(sent), 8, s.Heads()...)
 	must(t, errors.Join(s.Append(written(1, 0, 8, s.Heads()...)), s.Save(unconfirmed, "unconfirmed")))
-	kept, err := s.KeepKeys()
+	kept, err := s.KeepKeys(noneEarly)
 	must(t, err)
 	kept = kept[:10*keyring.KeptRowSize].Then(kept)
 	for serial := 0; serial < len(sent); serial += 8 {
@@ -45,7 +66,7 @@ func TestAnotherDevicesMessagesDoNotCrowdOutKeptKeys(t *testing.T) {
 			must(t, s.Flush())
 		}
 	}
-	kept, err := s.KeepKeys()
+	kept, err := s.KeepKeys(noneEarly)
 	must(t, err)
 	if id, _, err := recallKept(kept, "0", own.Messages[0].Payload); id != own.ID {
 		t.Fatalf("the key gives %v, %v", id, err)
@@ -79,7 +100,7 @@ func TestAnotherDevicesMessagesDoNotExpireTheLastKeys(t *testing.T) {
 func TestAnotherDevicesMessagesDoNotCrowdOutKeysOfEarlierMemberships(t *testing.T) {
 	s := openAsAuthor(t, memdisk.New())
 	own := sendConfirmed(t, s, 0, 8)
-	all, err := s.KeepKeys()
+	all, err := s.KeepKeys(noneEarly)
 	must(t, err)
 	for membership := range 12 {
 		s = openAsAuthor(t, memdisk.New())
@@ -88,7 +109,7 @@ func TestAnotherDevicesMessagesDoNotCrowdOutKeysOfEarlierMemberships(t *testing.
 			stray = written(0, 1+membership*1024+serial, 8, s.Heads()...)
 			must(t, s.Append(stray))
 		}
-		kept, err := s.KeepKeys()
+		kept, err := s.KeepKeys(noneEarly)
 		must(t, err)
 		all = kept.Then(all)
 		if _, found, _ := all.FindKey(formsOf(stray), stray.Messages[0].Payload); !found {

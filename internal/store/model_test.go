@@ -101,6 +101,8 @@ type model struct {
 	failOneIn      int
 	// indexes has every sealed segment added to the index of posts at once.
 	indexes bool
+	// previewed, unless nil, holds the IDs that saved messages cite without the log having them.
+	previewed map[wire.ID]bool
 
 	// cramped, unless nil, says whether the disk gives no room.
 	cramped *bool
@@ -229,7 +231,7 @@ func (m *model) append() {
 }
 
 func (m *model) save() {
-	b, key := m.author.solo(m.rng.IntN(20_000), m.deps()...), ""
+	b, key := m.author.solo(m.rng.IntN(20_000), m.withPreviewed(m.deps())...), ""
 	if m.rng.IntN(2) == 0 {
 		key = b.ID.String()
 	}
@@ -295,6 +297,7 @@ func (m *model) stepCommit() {
 	m.noteFloor()
 	if m.commit = nil; err == nil {
 		m.twin.durable, m.accepted = m.commitRecords, m.commitSaves
+		m.checkPowerLoss()
 		return
 	}
 	m.forgotten = append(m.forgotten, slices.Clone(m.twin.records))
@@ -453,7 +456,7 @@ func (m *model) adoptOutbox() {
 	kept := slices.DeleteFunc(slices.Clone(found), func(id wire.ID) bool { return !slices.Contains(idsOf(m.saved), id) })
 	same(m.t, "accepted messages", kept, idsOf(m.saved))
 	for _, b := range m.store.Outbox() {
-		if !slices.Contains(m.everSaved, b.ID) || slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !m.twin.has(id) }) {
+		if !slices.Contains(m.everSaved, b.ID) || slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return !m.twin.has(id) && !m.previewed[id] }) {
 			m.t.Fatalf("%v was never saved, or has outlived what it cites", b.ID)
 		}
 	}

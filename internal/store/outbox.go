@@ -47,7 +47,7 @@ func (s *Store) addEntry(h outfile.EntryHead, body []byte) error {
 	return s.outbox.AddEntry(h, body)
 }
 
-// Outbox returns the unconfirmed bundles, durable or not, in the order of saving. The slice is valid
+// Outbox returns the bundles that are unconfirmed or that the log lacks, durable or not, in the order of saving. The slice is valid
 // until the store changes.
 func (s *Store) Outbox() []*wire.Bundle { return s.outbox.Bundles }
 
@@ -103,7 +103,7 @@ func (s *Store) writeUnsynced(f outfile.Frame) {
 }
 
 func (s *Store) outboxHost() outfile.Host {
-	return outfile.Host{Dir: s.files(), Channel: s.options.Channel, Codec: s.options.Codec, Lacks: s.lacksCite, Expect: s.expectKeyTables}
+	return outfile.Host{Dir: s.files(), Channel: s.options.Channel, Codec: s.options.Codec, FellShort: s.fellShort, Lacks: s.lacksCite, Expect: s.expectKeyTables}
 }
 
 func (s *Store) outboxPath() string { return s.path(outfile.Name) }

@@ -19,13 +19,13 @@ func withoutLog(fsys disk.FS, dir string, channel wire.ChannelID) *Store {
 
 // SalvageKeys is KeepKeys for a store that cannot be opened, or has lost its log. It writes nothing, and takes
 // what either copy of each file will give.
-func SalvageKeys(fsys disk.FS, dir string, channel wire.ChannelID) (KeptKeys, error) {
+func SalvageKeys(fsys disk.FS, dir string, channel wire.ChannelID, early outfile.Early) (KeptKeys, error) {
 	names, err := fsys.List(dir)
 	s, keys := withoutLog(fsys, dir, channel), keyring.LastRows{Count: keyring.MostKept}
 	var last uint64
 	for _, name := range names {
 		if name == outfile.Name || name == outfile.SpareName {
-			keys.Add(s.salvageOutbox(name), keyring.Row.Hashed)
+			keys.Add(s.salvageOutbox(name, early), keyring.Row.Hashed)
 		} else if number, numbered := segmentNumber(name); numbered && keyring.IsTable(name) && number != last {
 			last = number
 			keys.Add(s.salvageTable(number), keyring.Row.Hashed)
@@ -48,21 +48,21 @@ func (s *Store) salvageTable(number uint64) (found []keyring.Row) {
 	return found
 }
 
-func (s *Store) salvageOutbox(name string) []keyring.Row {
+func (s *Store) salvageOutbox(name string, early outfile.Early) []keyring.Row {
 	if rows, _ := smallfile.Peek(s.fs, s.path(name)); len(rows) > 0 { // StripOutbox has written it
 		return keyring.ParseRows(rows)
 	}
 	var found outfile.Outbox
 	_, _ = found.Scan(s.outboxHost(), name) // what precedes a fault still counts
 	found.Log.Close()
-	return found.RetiredRows()
+	return append(found.RetiredRows(), found.EarlyRows(early)...)
 }
 
 // StripOutbox writes the keys of a closed store's outbox over its messages. Where even that needs room, it removes the file.
-func StripOutbox(fsys disk.FS, dir string, channel wire.ChannelID) error {
+func StripOutbox(fsys disk.FS, dir string, channel wire.ChannelID, early outfile.Early) error {
 	s := withoutLog(fsys, dir, channel)
 	var rows []byte
-	for _, r := range s.salvageOutbox(outfile.Name) {
+	for _, r := range s.salvageOutbox(outfile.Name, early) {
 		rows = r.AppendRow(rows, r.Key)
 	}
 	if len(rows) > 0 {

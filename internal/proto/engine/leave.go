@@ -128,7 +128,7 @@ func (c *Channel) leave(done func(error)) *commits.Task {
 func (c *Channel) former() (former folder.Former, err error) {
 	former = c.held.Former(holdings.Departure{Self: c.node.Key(), Matched: c.syncer.Matched(), LastCopy: c.leavesLastCopy()})
 	former.Holders, former.Farewell = c.memberList.HoldersOf(former.Awaited, c.history.FloorOf, c.recovery.UnknownHolders()), c.fleetClient.Part()
-	former.Keys, err = c.store.KeepKeys()
+	former.Keys, err = c.store.KeepKeys(c.settings.ConfirmedEarly)
 	return former, err
 }
 

@@ -163,6 +163,19 @@ func (o *Outbox) Holds(id wire.ID) bool {
 	return found
 }
 
+// Early reports whether a message was confirmed though it is still in the outbox. Holds says what else is there.
+type Early func(id wire.ID, holds func(wire.ID) bool) bool
+
+// EarlyRows returns the keys of those messages.
+func (o *Outbox) EarlyRows(early Early) (rows []keyring.Row) {
+	for i, b := range o.Bundles {
+		if key := o.Notes[i].Key; o.Uses[key].ID == b.ID && early(b.ID, o.Holds) {
+			rows = append(rows, keyring.Row{Key: key, Use: o.Uses[key]})
+		}
+	}
+	return rows
+}
+
 // Format1Deps returns a copy of m's deps if it is a saved message of format 1. The member has had those, and that format kept no other proof.
 func (o *Outbox) Format1Deps(m *wire.Message) []wire.ID {
 	if !m.Format1 || !o.Holds(m.ID) {

@@ -21,8 +21,10 @@ type Host struct {
 	Dir     framed.Dir
 	Channel wire.ChannelID
 	Codec   wire.Codec
-	// Lacks reports whether the log certainly lacks a cite of a message that was saved at a position.
-	Lacks func(wire.ID, logfile.Position) (bool, error)
+	// FellShort reports whether the log certainly ends before a position.
+	FellShort func(logfile.Position) (bool, error)
+	// Lacks reports whether the log lacks an ID, or ifUnsure where damage hides that.
+	Lacks func(id wire.ID, ifUnsure bool) (bool, error)
 	// Expect takes the list of the key tables that should exist.
 	Expect func(wire.Reader)
 }
@@ -202,8 +204,7 @@ func (c *Scanner) save(h EntryHead, body []byte) bool {
 		c.skipTo(h.Serial)
 		return true
 	}
-	lost := func(cite wire.ID) bool { return c.lacks(cite, h.Follows) }
-	if h.Kind != KindSaved && h.Serial > c.Synced && slices.ContainsFunc(b.Cites, lost) {
+	if c.torn(h, b) {
 		return false
 	}
 	c.outbox.Add(b, Note{h.Serial, h.Key})
@@ -211,14 +212,31 @@ func (c *Scanner) save(h EntryHead, body []byte) bool {
 	return true
 }
 
+// torn reports whether a message must go because its commit never ended, and took one of its cites along. A commit syncs the log and the
+// outbox side by side, and may leave the mark unsynced. So only a log that ends too early shows that. A cite that the log lacks shows
+// nothing by itself, since an answer to a preview has those. Formats 1 and 2 had no previews, and stored no position.
+func (c *Scanner) torn(h EntryHead, b *wire.Bundle) bool {
+	if h.Kind == KindSaved || h.Serial <= c.Synced {
+		return false
+	}
+	positioned := h.Kind == KindFollows
+	if positioned {
+		short, err := c.host.FellShort(h.Follows)
+		if c.Err = cmp.Or(err, c.Err); !short {
+			return false
+		}
+	}
+	return slices.ContainsFunc(b.Cites, func(cite wire.ID) bool { return c.lacks(cite, positioned) })
+}
+
 // lacks reports whether a cite is in neither the log nor the outbox.
-func (c *Scanner) lacks(id wire.ID, follows logfile.Position) bool {
+func (c *Scanner) lacks(id wire.ID, ifUnsure bool) bool {
 	for _, b := range slices.Backward(c.outbox.Bundles) {
 		if b.ID == id {
 			return false
 		}
 	}
-	lacks, err := c.host.Lacks(id, follows)
+	lacks, err := c.host.Lacks(id, ifUnsure)
 	c.Err = cmp.Or(err, c.Err)
 	return lacks
 }
