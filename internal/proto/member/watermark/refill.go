@@ -133,9 +133,10 @@ func (h *Watermark) skips(b *wire.Bundle) bool {
 	return !found || depth >= stretchDepth || h.graph.Bytes() >= stretchBytes || !h.regrets(b.ID.Height) || !h.hasRoom(b.ID.Height) || h.choseToSkip(b)
 }
 
-// nextGaps returns the cites that b would be logged without, if they are wanted. A refill that runs out of room still ends in gaps.
+// nextGaps returns the cites that b would be logged without, if they are wanted. They become gaps even if there is no room
+// for them, since a later refill stops at b.
 func (h *Watermark) nextGaps(b *wire.Bundle) []wire.ID {
-	if h.choseToSkip(b) || !h.precedesLog(b.ID) && !h.hasRoom(b.ID.Height) {
+	if h.choseToSkip(b) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(b.Cites), func(id wire.ID) bool { return !h.regrets(id.Height) || h.held.Satisfied(id) })

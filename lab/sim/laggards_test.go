@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A laggard is a member that has fallen asleep in the middle of the history. Its head is an old message.
+
+// sayMany writes so many messages of a size, with a pause after each. A pause of minutes makes each a burst of its own.
+func (p *person) sayMany(count, size int, pause time.Duration) (ids []wire.ID) {
+	for range count {
+		ids = append(ids, p.say(strings.Repeat("x", size)))
+		p.story.wait(pause)
+	}
+	return ids
+}
+
+// Dan has no room for the lines when Eve's head comes. A gap must stand for what that follows.
+func TestARaisedLimitRefillsUnderALaggardsHead(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, eve, dan := s.trio()
+	dan.retain(1<<20, 0)
+	dan.hears(time.Minute, ann.say("welcome"))
+	s.wait(time.Minute)
+	dan.sleep()
+	lines := ann.sayMany(30, 10, time.Second)
+	eve.hears(time.Minute, lines...)
+	eve.sleep()
+	lines = append(lines, ann.sayMany(10, 10, time.Second)...)
+	s.wait(time.Minute)
+	bob := s.joinFromNow()
+	photos := ann.sayMany(12, 50_000, time.Second)
+	bob.hears(time.Minute, photos...)
+	s.wait(time.Minute)
+	ann.sleep()
+	dan.wake()
+	dan.hears(3*searchTime, photos...)
+	s.wait(time.Minute)
+	eve.wake()
+	dan.hears(5*time.Minute, lines[29])
+	dan.retain(0, 0)
+	ann.wake()
+	dan.hears(5*time.Minute, lines...)
+}
