@@ -86,6 +86,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	hidden := hosts.ScopeOf(member) < hosts.Global && !forwardedFor(r).IsValid() // it may be a balancer
 	leave, err := s.admit(member, hidden)
 	if err != nil {
+		w.Header().Set("Connection", "close") // or the client would hold a connection that no quota counts
 		http.Error(w, err.Error(), http.StatusTooManyRequests)
 		return
 	}
@@ -125,7 +126,7 @@ func forwardedFor(r *http.Request) netip.Addr {
 
 // admit counts a new tunnel. A hidden member has no quota for its address, since all clients of a balancer share that address.
 func (s *Server) admit(member netip.Addr, hidden bool) (leave func(), err error) {
-	network, _ := member.Prefix(min(member.BitLen(), 64)) // the length fits
+	network := hosts.Network(member)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {

@@ -15,6 +15,7 @@ import (
 
 	"kestrel.example/skein/files"
 	"kestrel.example/skein/files/presign"
+	"kestrel.example/skein/internal/app/httpapi"
 )
 
 // attachmentFlags are those of a node that sends and fetches attachments.
@@ -76,11 +77,11 @@ type signerCommand struct {
 }
 
 func (*signerCommand) Help() string {
-	return `The bucket's credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. To authorize each user separately, mount the Go package files/presign in your own back end instead.`
+	return `The bucket's credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and for temporary ones AWS_SESSION_TOKEN. To authorize each user separately, mount the Go package files/presign in your own back end instead.`
 }
 
 func (c *signerCommand) Run(ctx context.Context) error {
-	credentials := aws.Credentials{AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
+	credentials := aws.Credentials{AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN")}
 	if !credentials.HasKeys() {
 		return errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the bucket's credentials")
 	}
@@ -105,7 +106,7 @@ func (c *signerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	defer serve(listener, handler)()
+	defer serve(listener, httpapi.NewPublicServer(handler))()
 	announce("http://"+listener.Addr().String(), func() {})
 	<-ctx.Done()
 	return nil

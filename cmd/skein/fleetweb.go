@@ -6,9 +6,12 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
+	"kestrel.example/skein/internal/app/httpapi"
 	"kestrel.example/skein/internal/app/page"
 	"kestrel.example/skein/tunnel"
 )
@@ -69,5 +72,19 @@ func (f webFlags) serveWeb(introducer net.Addr, pass string) (line string, stop 
 		AllowPrivate: func(to netip.AddrPort) bool { return to.Addr().IsLoopback() || to.Addr() == fleetHost },
 		Origins:      []string{"http://localhost:*", "http://127.0.0.1:*"}, // such as Vite's development server
 	}))
-	return fmt.Sprintf("\nchat page: http://%v", listener.Addr()), serve(listener, mux), nil
+	return fmt.Sprintf("\nchat page: http://%v", listener.Addr()), serve(listener, httpapi.NewPublicServer(onlyAsLoopback(mux))), nil
+}
+
+// onlyAsLoopback refuses requests that name another host. They come from a page whose owner has pointed its name at this machine,
+// and the browser would let that page read the answers.
+func onlyAsLoopback(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host := strings.ToLower((&url.URL{Host: r.Host}).Hostname())
+		addr, _ := netip.ParseAddr(host)
+		if addr.IsLoopback() || host == "localhost" || strings.HasSuffix(host, ".localhost") {
+			next.ServeHTTP(w, r)
+		} else {
+			http.Error(w, "this page is served only as localhost, or at a loopback address", http.StatusMisdirectedRequest)
+		}
+	})
 }

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"testing"
 
+	"kestrel.example/skein/internal/app/httpapi"
 	. "kestrel.example/skein/internal/nodetest"
 )
 
@@ -313,10 +314,10 @@ func TestStatusGivesNothingToAProgramOnAStoppedNodesPort(t *testing.T) {
 	node := startNode(t, t.TempDir())
 	node.kill()
 	var heard Output
-	defer serve(Must(net.Listen("tcp", strings.TrimPrefix(node.url, "http://"))), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	defer serve(Must(net.Listen("tcp", strings.TrimPrefix(node.url, "http://"))), httpapi.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		Check(r.Write(&heard))
 		fmt.Fprint(w, `{"run": "1", "proof": "", "channels": []}`)
-	}))()
+	})))()
 	start(t, "status", "--dir", node.dir).exits(t, 1, "another program has its port")
 	if got := heard.String(); got == "" || strings.Contains(got, "Authorization") || strings.Contains(got, Must(readSetting(node.dir, tokenFile))) {
 		t.Errorf("it heard %q", got)

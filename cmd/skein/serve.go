@@ -15,11 +15,7 @@ import (
 const stopGrace = 2 * time.Second
 
 // serve answers on listener in the background. The function that it returns ends all requests and waits.
-func serve(listener net.Listener, handler http.Handler) (stop func()) {
-	return serveWith(listener, httpapi.NewServer(handler))
-}
-
-func serveWith(listener net.Listener, server *http.Server) (stop func()) {
+func serve(listener net.Listener, server *http.Server) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	go func() {
@@ -50,5 +46,5 @@ func (f serviceFlags) serveMetrics(metrics, health http.Handler) (stop func(), e
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", metrics)
 	mux.Handle("GET /healthz", health)
-	return serve(listener, mux), nil
+	return serve(listener, httpapi.NewPublicServer(mux)), nil
 }

@@ -66,9 +66,9 @@ func (f tunnelFlags) serveTunnel(keeper *skein.Keeper, keeperDir string) (server
 	mux := http.NewServeMux()
 	mux.Handle("GET "+tunnel.Path, server)
 	slog.Info("serving tunnels", "listen", listener.Addr(), "tls", !f.TunnelPlain)
-	front := httpapi.NewServer(mux)
+	front := httpapi.NewPublicServer(mux)
 	front.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug) // scanners, and dials that lose a race, break off handshakes
-	return server, serveWith(listener, front), nil
+	return server, serve(listener, front), nil
 }
 
 func (f tunnelFlags) listen(keeperDir string) (listener net.Listener, err error) {

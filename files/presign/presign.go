@@ -1,5 +1,5 @@
 // Package presign is the operator's side of package files: an HTTP handler that gives an app's users presigned S3 URLs.
-// It keeps no state, sees no file and no key, and never contacts the object store. Apps do not import it.
+// It stores nothing, and sees no file and no key. It contacts the object store only to learn how to sign for it. Apps do not import it.
 package presign
 
 import (
@@ -9,14 +9,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"kestrel.example/skein/internal/format/filesign"
 )
@@ -24,6 +22,7 @@ import (
 // Config configures a signer. Bucket, Credentials and Authorize are required.
 type Config struct {
 	// Bucket is the bucket's URL as clients reach it, with any prefix, such as "https://s3.example.org/chat/files".
+	// The signer must reach it too.
 	Bucket string
 	// Region defaults to "us-east-1".
 	Region      string
@@ -44,25 +43,21 @@ type Access struct {
 	WriteBytes int64
 }
 
-const (
-	// lifetime is how long a URL works. Clients ask for each just before they use it.
-	lifetime   = 15 * time.Minute
-	maxRequest = 4 << 10
-)
+const maxRequest = 4 << 10
 
 var fileID = regexp.MustCompile(`^[0-9a-f]{32}$`)
 
 type handler struct {
 	Config
-	bucket *url.URL
-	signer *v4.Signer
+	bucket bucket
+	prober *prober
 }
 
 // New returns a signer. It answers POST requests on any path.
 func New(config Config) (http.Handler, error) {
-	bucket, err := url.Parse(config.Bucket)
-	if err != nil || bucket.Host == "" || bucket.RawQuery != "" || bucket.Scheme != "http" && bucket.Scheme != "https" {
-		return nil, fmt.Errorf("the bucket %q is not a URL like https://s3.example.org/chat", config.Bucket)
+	bucket, err := parseBucket(config.Bucket, config.Region)
+	if err != nil {
+		return nil, err
 	}
 	if config.Credentials == nil || config.Authorize == nil {
 		return nil, errors.New("a signer needs Credentials and Authorize")
@@ -70,10 +65,8 @@ func New(config Config) (http.Handler, error) {
 	if config.MaxSize < 0 || config.MaxSize > filesign.MaxSize {
 		return nil, fmt.Errorf("the size limit of files is %d, not from 0 to %d", config.MaxSize, int64(filesign.MaxSize))
 	}
-	bucket.Path = cmp.Or(bucket.Path, "/")
-	config.Region, config.MaxSize = cmp.Or(config.Region, "us-east-1"), cmp.Or(config.MaxSize, filesign.DefaultMaxSize)
-	// S3, unlike other AWS services, signs a path that is escaped only once.
-	return &handler{config, bucket, v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })}, nil
+	config.MaxSize = cmp.Or(config.MaxSize, filesign.DefaultMaxSize)
+	return &handler{config, bucket, newProber(bucket)}, nil
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -107,7 +100,11 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	address, err := h.sign(r, request)
 	if err != nil {
 		slog.Error("cannot presign a URL", "error", err)
-		http.Error(w, "the signer cannot sign", http.StatusInternalServerError)
+		if errors.Is(err, errRefused) {
+			http.Error(w, err.Error(), http.StatusFailedDependency)
+		} else {
+			http.Error(w, "the signer cannot get its credentials, or cannot reach the store", http.StatusServiceUnavailable)
+		}
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
@@ -140,10 +137,12 @@ func (h *handler) sign(r *http.Request, request filesign.Request) (string, error
 	if request.Part == filesign.Index {
 		name = "index"
 	}
-	object := h.bucket.JoinPath(request.File, name)
-	object.RawQuery = "X-Amz-Expires=" + strconv.Itoa(int(lifetime.Seconds()))
-	// The length is signed, so the store refuses a body of another size.
-	unsigned := &http.Request{Method: request.Method, URL: object, Header: http.Header{}, ContentLength: request.Length}
-	address, _, err := h.signer.PresignHTTP(r.Context(), credentials, unsigned, "UNSIGNED-PAYLOAD", "s3", h.Region, time.Now())
-	return address, err
+	d := unlisted
+	if request.Method == http.MethodPut {
+		d, err = h.prober.dialect(credentials)
+	}
+	if err != nil {
+		return "", err
+	}
+	return h.bucket.presign(operation{request.Method, request.File + "/" + name, request.Length}, d, credentials, time.Now()), nil
 }

@@ -1,4 +1,4 @@
-// Package s3test runs a real S3 server, SeaweedFS, on loopback for tests.
+// Package s3test runs real S3 servers, SeaweedFS and MinIO, on loopback for tests.
 package s3test
 
 import (
@@ -64,23 +64,42 @@ func Start(t testing.TB) Server {
 		Check(listener.Close())
 	}
 	s.Bucket = s.Origin + "/chat"
-	var log bytes.Buffer
-	server := exec.Command("weed", args...)
-	server.Dir, server.Stderr = dir, &log
-	Check(server.Start())
 	t.Cleanup(func() {
-		_, _ = server.Process.Kill(), server.Wait()
 		for _, listener := range reserved { // it puts a Unix socket for each gRPC port in /tmp, whatever its flags say
 			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%d.sock", listener.Addr().(*net.TCPAddr).Port))
 			for _, socket := range sockets {
 				_ = os.Remove(socket)
 			}
 		}
+	})
+	return s.run(t, dir, exec.Command("weed", args...))
+}
+
+// StartMinIO is Start with MinIO.
+func StartMinIO(t testing.TB) Server {
+	if _, err := exec.LookPath("minio"); err != nil {
+		t.Skip("this needs minio, which .ci/run installs")
+	}
+	reserved := Must(net.Listen("tcp", Loopback))
+	Check(reserved.Close())
+	dir, origin := t.TempDir(), "http://"+reserved.Addr().String()
+	server := exec.Command("minio", "server", "--quiet", "--address", reserved.Addr().String(), "--certs-dir", "certs", "data")
+	server.Env = []string{"MINIO_ROOT_USER=" + AccessKey, "MINIO_ROOT_PASSWORD=" + SecretKey, "MINIO_BROWSER=off", "MINIO_UPDATE=off", "HOME=" + dir}
+	return Server{Origin: origin, Bucket: origin + "/chat"}.run(t, dir, server)
+}
+
+// run starts a server's process, and returns once it has the bucket and a signer.
+func (s Server) run(t testing.TB, dir string, server *exec.Cmd) Server {
+	var log bytes.Buffer
+	server.Dir, server.Stderr = dir, &log
+	Check(server.Start())
+	t.Cleanup(func() {
+		_, _ = server.Process.Kill(), server.Wait()
 		if t.Failed() {
-			t.Logf("the end of SeaweedFS's log:\n%s", log.Bytes()[max(0, log.Len()-2000):])
+			t.Logf("the end of the S3 server's log:\n%s", log.Bytes()[max(0, log.Len()-2000):])
 		}
 	})
-	Eventually(t, "SeaweedFS", func() bool {
+	Eventually(t, "the S3 server", func() bool {
 		_ = s.Do(http.MethodPut, "", nil) // makes the bucket, unless it exists
 		return s.Do(http.MethodPut, "/ready", []byte("yes")) == nil
 	})

@@ -1,11 +1,11 @@
 package httpapi
 
 import (
-	"crypto/tls"
+	"cmp"
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
+	"net/netip"
 	"time"
 )
 
@@ -18,7 +18,10 @@ type limits struct {
 	write time.Duration
 	// idle is how long a connection is kept for a next request.
 	idle        time.Duration
-	connections int64
+	connections int
+	// public is set if strangers can connect. One of them could hold all the connections, so a further one then ends the oldest
+	// of the network that has the most. Otherwise the further one is refused, which spares the app's streams.
+	public bool
 }
 
 // The connections allow a stream for each of 2,000 channels, and as many sends at once.
@@ -36,11 +39,18 @@ const (
 )
 
 // NewServer returns a server for handler that bounds each request in bytes and in time, and the number of
-// connections.
+// connections. It is for loopback, and for plain HTTP.
 func NewServer(handler http.Handler) *http.Server { return usual.server(handler) }
 
+// NewPublicServer is NewServer for short requests from anybody. No client can shut out another by holding connections.
+func NewPublicServer(handler http.Handler) *http.Server {
+	l := usual
+	l.public = true
+	return l.server(handler)
+}
+
 func (l limits) server(handler http.Handler) *http.Server {
-	var open atomic.Int64
+	open := &crowd{byNetwork: map[netip.Prefix][]net.Conn{}}
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			handler.ServeHTTP(timedWriter{w, l.write}, r)
@@ -49,19 +59,29 @@ func (l limits) server(handler http.Handler) *http.Server {
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			switch state {
 			case http.StateNew:
-				if open.Add(1) > l.connections {
-					if _, secured := conn.(*tls.Conn); !secured { // there a write would wait for the client's hello
-						_, _ = io.WriteString(conn, overloaded) // a new connection has room, so this does not wait
-					}
-					conn.Close()
-				} else if tcp, ok := conn.(*net.TCPConn); ok {
+				if tcp, ok := conn.(*net.TCPConn); ok {
 					_ = tcp.SetWriteBuffer(sendBuffer)
 				}
+				if open.add(conn) > l.connections {
+					l.makeRoom(open, conn)
+				}
 			case http.StateClosed, http.StateHijacked:
-				open.Add(-1)
+				open.remove(conn)
 			}
 		},
 	}
+}
+
+// makeRoom ends one connection, since the newest is one too many.
+func (l limits) makeRoom(open *crowd, newest net.Conn) {
+	victim := newest
+	if l.public {
+		victim = cmp.Or(open.greediest(), newest)
+	} else {
+		_, _ = io.WriteString(newest, overloaded) // a new connection has room, so this does not wait
+	}
+	open.remove(victim)
+	hangUp(victim)
 }
 
 // timedWriter gives each write its own deadline, where a server's WriteTimeout would end every stream.

@@ -14,7 +14,7 @@ func TestASilentTLSClientOverTheLimitIsClosedAtOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := limits{}.server(nil)
+	server := limits{public: true}.server(nil)
 	go func() { _ = server.Serve(tls.NewListener(listener, &tls.Config{})) }()
 	defer server.Close()
 	silent, err := net.Dial("tcp", listener.Addr().String())

@@ -29,3 +29,10 @@ func ScopeOf(addr netip.Addr) Scope {
 		return Global
 	}
 }
+
+// Network returns the addresses that one client is likely to have: one of IPv4, or a /64 of IPv6.
+func Network(addr netip.Addr) netip.Prefix {
+	addr = addr.Unmap()
+	network, _ := addr.Prefix(min(addr.BitLen(), 64)) // the length fits
+	return network
+}
