@@ -108,7 +108,7 @@ func (j *Journal) Open(name string) (disk.File, error) {
 	}
 	if view != nil && f.note != nil {
 		defer j.mu.Unlock()
-		view.patches, view.size, view.note = []patch{{0, f.note}}, int64(len(f.note)), true
+		view.patches, view.size, view.note = []patch{{data: f.note}}, int64(len(f.note)), true
 		return view, nil
 	}
 	created := view != nil && f.created
