@@ -30,6 +30,8 @@ type Records struct {
 	Entries [][]byte
 	// Size is the length of each file, or 0 if they are to be written anew.
 	Size int64
+	// Matched counts the entries up to the last that both files have. The rest may be from a write that has failed, and not durable.
+	Matched int
 }
 
 // loadRecords takes each entry from whichever file has it whole, up to the first that neither has.
@@ -58,7 +60,12 @@ func loadEntries(fsys disk.FS, names ...string) (records Records, err error) {
 		for _, data := range copies {
 			r := wire.NewReader(data[min(at, len(data)):])
 			if entry := r.Sized(); r.Uint32() == crc32.Checksum(entry, castagnoli) && len(entry) > 0 && r.Err() == nil {
-				records.Entries, at, found = append(records.Entries, entry), len(data)-r.Len(), true
+				end := len(data) - r.Len()
+				records.Entries = append(records.Entries, entry)
+				if len(copies) > 1 && len(copies[1]) >= end && len(copies[0]) >= end && bytes.Equal(copies[0][at:end], copies[1][at:end]) {
+					records.Matched = len(records.Entries)
+				}
+				at, found = end, true
 				break
 			}
 		}

@@ -67,12 +67,15 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 	files = withoutTornCall(files)
 	b := &Log{State: state, channel: channel, codec: codec, size: files.Size, damaged: files.Size == 0 && len(files.Entries) > 0, own: own}
 	var unsure Change
-	for _, entry := range files.Entries {
+	for i, entry := range files.Entries {
 		switch body := entry[1:]; entry[0] {
 		case entryRecord:
 			if r, err := record.Parse(channel, slices.Clone(body)); err == nil { // or one record would keep the whole file in memory
 				b.untold.cover(b.Add(r))
 				b.signed = append(b.signed, r)
+				if b.damaged && i >= files.Matched && r.Kind != record.Lower && r.Kind != record.Redact { // those count at once anyway
+					b.unsaved = append(b.unsaved, r)
+				}
 			}
 		case entryChange:
 			change := readChange(body)
@@ -100,7 +103,7 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 func withoutTornCall(files folder.Records) folder.Records {
 	for i, entry := range files.Entries {
 		if count, _ := binary.Uvarint(entry[1:]); entry[0] == entrySigned && count >= uint64(len(files.Entries)-i) {
-			return folder.Records{Entries: files.Entries[:i]}
+			return folder.Records{Entries: files.Entries[:i], Matched: files.Matched}
 		}
 	}
 	return files
