@@ -43,6 +43,9 @@ func (c *Channel) Preview(now mono.Time, asked preview.Request, done func(*previ
 	c.node.now = now
 	defer c.node.settle()
 	asked.Noted = c.seen.Noted()
+	if asked.Span == preview.Summary && !c.left && !c.cutting {
+		asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.store.SkipState().SkipUnder
+	}
 	return c.fetchPage(asked, forPage(done), func(page *preview.Reply) { c.showPage(page, forPage(done)) })
 }
 
@@ -51,9 +54,6 @@ func forPage(done func(*preview.Reply, error)) func(*preview.Reply, error) {
 }
 
 func (c *Channel) fetchPage(asked preview.Request, failed func(*preview.Reply, error), got func(*preview.Reply)) (stop func()) {
-	if asked.Span == preview.Summary && !c.left && !c.cutting {
-		asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.store.SkipState().SkipUnder
-	}
 	q := &query{fail: func(err error) { failed(nil, err) }}
 	var page *preview.Reply
 	q.tick = func(now mono.Time) bool {

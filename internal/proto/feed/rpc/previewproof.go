@@ -31,6 +31,12 @@ type word struct {
 	sequel   []byte
 }
 
+// denies reports whether the keeper was asked about an ID, and lacks it.
+func (w *word) denies(id wire.ID) bool {
+	had, asked := w.had[id]
+	return asked && !had
+}
+
 func (q *Query) heard(seat int, state preview.State) {
 	w := &q.words[seat]
 	if view := q.voters[seat].view; w.view != view {
@@ -47,12 +53,15 @@ func (q *Query) setSource(now mono.Time, seat int) {
 	page, attempt := q.replies[seat], q.attempt
 	for other := range q.voters {
 		v := &q.voters[other]
+		if v.refusal == 0 {
+			v.againAt, v.pause = now, 0
+		}
+		if len(page.Raws) == 0 {
+			continue
+		}
 		// A further page would only take the line. After a wait, the others' word on the records is no longer fresh.
 		if q.asked.Wait && other != seat {
 			q.words[other] = word{}
-		}
-		if v.refusal == 0 {
-			v.againAt, v.pause = now, 0
 		}
 		if q.paged[other] {
 			q.Sessions.Cancel(v.call)
@@ -86,23 +95,69 @@ func (q *Query) notBefore(at mono.Time) {
 }
 
 // prove reports whether the source's page may be shown, and otherwise makes the calls for that.
-func (q *Query) prove(now mono.Time) bool {
+func (q *Query) prove(now mono.Time) (bool, error) {
 	if q.source < 0 { // its page was forged
-		return false
+		return false, nil
 	}
-	page := q.replies[q.source]
-	if len(page.Entries) == 0 {
-		return true
+	switch page := q.replies[q.source]; {
+	case len(page.Entries) > 0:
+		return q.verified && q.proveKept(now, page), nil
+	case q.asked.Span == preview.After && !page.More:
+		return q.proveNoNews(now, page)
+	default:
+		return true, nil
 	}
-	if !q.verified {
-		return false
+}
+
+// proveNoNews reports whether the source had all that another keeper has, when it said that nothing follows a position. A kept message
+// is on one of any two keepers. Without this, a source that is cut off from its siblings would pass for a quiet channel.
+func (q *Query) proveNoNews(now mono.Time, page *preview.Reply) (bool, error) {
+	source := &q.words[q.source]
+	if source.view != q.view || !slices.Equal(source.state.Heads, page.Heads) {
+		q.restart(now)
+		return false, nil
 	}
+	var lacked []wire.ID
+	for seat, w := range q.words {
+		if seat == q.source {
+			continue
+		}
+		if w.view != q.view {
+			if q.voters[seat].ready(now, &q.channelCaller) {
+				q.askConfirmation(now, seat, nil)
+			}
+			continue
+		}
+		heads := slices.DeleteFunc(slices.Clone(w.state.Heads), func(id wire.ID) bool { return source.had[id] || id.Height < page.WholeFrom })
+		if len(heads) == 0 {
+			return true, nil
+		}
+		lacked = append(lacked, heads...)
+	}
+	moved := len(q.seats(q.moved)) > 0
+	apart := moved || q.voters[q.source].refusal != 0 || slices.ContainsFunc(lacked, source.denies)
+	if q.failing(q.source) || apart && now.Sub(q.since) >= patience {
+		return false, errPositionGone
+	}
+	// Asking the source also shows whether it has moved to the others' view.
+	if q.voters[q.source].ready(now, &q.channelCaller) && (len(lacked) > 0 || moved) {
+		q.askConfirmation(now, q.source, lacked[:min(len(lacked), preview.MaxHeads)])
+	}
+	return false, nil
+}
+
+// proveKept reports whether a second keeper has the page's heads and messages, and the member the records by which to judge them.
+func (q *Query) proveKept(now mono.Time, page *preview.Reply) bool {
 	heads := slices.DeleteFunc(slices.Clone(page.Heads), q.confirmed)
+	// A keeper that has lacked a message may have it by the time that it confirms a head, so each question names them all.
 	open := slices.Clone(heads)
 	for _, e := range page.Entries {
-		if id := e.Message.ID; !q.confirmed(id) && !q.denied(id) {
+		if id := e.Message.ID; !q.confirmed(id) {
 			open = append(open, id)
 		}
+	}
+	if len(heads) == 0 && q.unkept(now, open) {
+		open = nil
 	}
 	fresh := q.seats(q.fresh)
 	if len(open) == 0 && len(fresh) >= fleet.Quorum {
@@ -112,7 +167,7 @@ func (q *Query) prove(now mono.Time) bool {
 		}
 		return true
 	}
-	moved := q.seats(func(seat int) bool { return q.words[seat].had != nil && q.words[seat].view != q.view })
+	moved := q.seats(q.moved)
 	if now.Sub(q.chosenAt) >= patience && (len(moved) > 0 || slices.ContainsFunc(heads, q.denied)) {
 		if q.chosenAt = now; len(moved) > 0 {
 			q.restart(now)
@@ -134,6 +189,24 @@ func (q *Query) prove(now mono.Time) bool {
 	return false
 }
 
+// moved reports whether a keeper has spoken under another view than the source.
+func (q *Query) moved(seat int) bool { return q.words[seat].had != nil && q.words[seat].view != q.view }
+
+// unkept reports whether the page may go without some messages. Its reader would never come back for them, so it is not enough that both
+// other keepers lack them. Those must also have gone past them to the source's heads, or have had their time to do so.
+func (q *Query) unkept(now mono.Time, ids []wire.ID) bool {
+	if slices.ContainsFunc(ids, func(id wire.ID) bool { return !q.denied(id) }) {
+		return false
+	}
+	return len(q.seats(q.hasHeads)) == fleet.Seats || now.Sub(q.chosenAt) >= patience
+}
+
+// hasHeads reports whether a keeper has all the heads of the source's page.
+func (q *Query) hasHeads(seat int) bool {
+	w := &q.words[seat]
+	return w.view == q.view && !slices.ContainsFunc(q.replies[q.source].Heads, func(head wire.ID) bool { return !w.had[head] })
+}
+
 // miscounted reports whether a summary's source has counted under other records than the member and another keeper have. It may have
 // missed a ban or a redaction. That holds only for a query's first source, since records may change faster than a query starts over.
 func (q *Query) miscounted() bool {
@@ -152,7 +225,7 @@ func (q *Query) confirmed(id wire.ID) bool {
 		if seat == q.source || w.view != q.view {
 			continue
 		}
-		if w.had[id] || id.Height >= w.state.WholeFrom && !slices.ContainsFunc(q.replies[q.source].Heads, func(head wire.ID) bool { return !w.had[head] }) {
+		if w.had[id] || id.Height >= w.state.WholeFrom && q.hasHeads(seat) {
 			return true
 		}
 	}
@@ -162,7 +235,7 @@ func (q *Query) confirmed(id wire.ID) bool {
 // denied reports whether both other keepers lack an ID, so that it is not kept.
 func (q *Query) denied(id wire.ID) bool {
 	for seat, w := range q.words {
-		if had, asked := w.had[id]; seat != q.source && (w.view != q.view || !asked || had) {
+		if seat != q.source && (w.view != q.view || !w.denies(id)) {
 			return false
 		}
 	}
@@ -213,11 +286,6 @@ func (q *Query) askRecords(now mono.Time, seat int) {
 // page returns the source's reply without the messages that are not kept.
 func (q *Query) page() (*preview.Reply, error) {
 	page := q.replies[q.source]
-	// A source that is cut off from its siblings would pass for a quiet channel.
-	ahead := func(other *preview.Reply) bool { return other != nil && other.Top() > page.Top() }
-	if q.asked.Wait && len(page.Entries) == 0 && q.asked.Span == preview.After && page.Edge == q.asked.Position && slices.ContainsFunc(q.replies[:], ahead) {
-		return nil, errPositionGone
-	}
 	page.Entries, page.Raws = slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return !q.confirmed(e.Message.ID) }), nil
 	if q.asked.Span == preview.ByID && len(page.Entries) == 0 {
 		return nil, store.ErrNotInLog

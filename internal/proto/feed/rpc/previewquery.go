@@ -105,8 +105,11 @@ func (q *Query) shun(now mono.Time) {
 
 // Tick returns the page once it may be shown, or an error. The query has then ended.
 func (q *Query) Tick(now mono.Time) (page *preview.Reply, err error) {
-	chosen, err := q.choose(now)
-	if chosen && q.prove(now) {
+	ready, err := q.choose(now)
+	if ready {
+		ready, err = q.prove(now)
+	}
+	if ready {
 		page, err = q.page()
 	}
 	if page != nil || err != nil {

@@ -61,12 +61,7 @@ func newPreviewFleet(t *testing.T, lengths ...int) *previewFleet {
 }
 
 func (f *previewFleet) fill(seat, length int) {
-	s := f.keepers[seat].log.Store
-	for _, b := range f.chain[s.End().Index:length] {
-		if err := errors.Join(s.Append(b), s.Flush()); err != nil {
-			f.t.Fatal(err)
-		}
-	}
+	f.give(seat, f.chain[f.keepers[seat].log.Store.End().Index:length]...)
 }
 
 func (f *previewFleet) keeperAt(server session.Server) *previewKeeper {
@@ -115,8 +110,10 @@ func (f *previewFleet) query(asked preview.Request) *Query {
 }
 
 // run returns the query's outcome, or neither a page nor an error if it is still waiting after ten seconds.
-func (f *previewFleet) run(q *Query) (*preview.Reply, error) {
-	for end := f.now.Add(10 * time.Second); f.now < end; f.now = f.now.Add(10 * time.Millisecond) {
+func (f *previewFleet) run(q *Query) (*preview.Reply, error) { return f.runFor(q, 10*time.Second) }
+
+func (f *previewFleet) runFor(q *Query, d time.Duration) (*preview.Reply, error) {
+	for end := f.now.Add(d); f.now < end; f.now = f.now.Add(10 * time.Millisecond) {
 		if page, err := q.Tick(f.now); page != nil || err != nil {
 			return page, err
 		}
@@ -235,3 +232,89 @@ func TestASummaryComesWhicheverKeeperIsSilent(t *testing.T) {
 }
 
 func (*previewFleet) Queued(mono.Time, session.Server) bool { return false }
+
+// give appends bundles to a keeper's log.
+func (f *previewFleet) give(seat int, bundles ...*wire.Bundle) {
+	s := f.keepers[seat].log.Store
+	for _, b := range bundles {
+		if err := errors.Join(s.Append(b), s.Flush()); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+// branch returns two messages that follow the chain's first.
+func (f *previewFleet) branch(text string) []*wire.Bundle {
+	author := ed25519.NewKeyFromSeed(slices.Repeat([]byte{text[0]}, ed25519.SeedSize))
+	first := wire.NewSolo(f.secret.Channel(), author, wire.Nonce{}, []wire.ID{f.chain[0].ID}, []byte(text))
+	return []*wire.Bundle{first, wire.NewSolo(f.secret.Channel(), author, wire.Nonce{}, []wire.ID{first.ID}, []byte(text))}
+}
+
+// follow begins a query for what follows the end of the first keeper's log.
+func (f *previewFleet) follow() *Query {
+	return f.query(preview.Request{Span: preview.After, Position: f.keepers[0].log.Store.End(), Limit: 9})
+}
+
+// runBriefly runs a query that must not end yet.
+func (f *previewFleet) runBriefly(q *Query) {
+	f.t.Helper()
+	if page, err := f.runFor(q, time.Second); page != nil || err != nil {
+		f.t.Fatalf("it has ended with %+v, %v", page, err)
+	}
+}
+
+func TestAPageHasAMessageThatTheOtherKeepersGotAfterTheyWereFirstAsked(t *testing.T) {
+	t.Run("with two heads, of which each has one", func(t *testing.T) {
+		f := newPreviewFleet(t, 1, 1, 1)
+		q, left, right := f.follow(), f.branch("left"), f.branch("right")
+		f.give(0, slices.Concat(left, right)...)
+		f.runBriefly(q)
+		f.give(1, left...)
+		f.give(2, right...)
+		f.wantHeights(q, 2, 3, 2, 3)
+	})
+	t.Run("at keepers whose logs are not whole", func(t *testing.T) {
+		f := newPreviewFleet(t, 5, 5, 5)
+		for _, k := range f.keepers[1:] {
+			k.log.Store.AddSkipMarker(store.SkipMarker{Gaps: []wire.ID{{Height: 4}}, Floor: 5, LateUnder: 5})
+			if err := k.log.Store.Flush(); err != nil {
+				t.Fatal(err)
+			}
+			k.log.Store.ApplySkipMarker()
+		}
+		q, low := f.follow(), f.branch("low")
+		f.give(0, low...)
+		f.runBriefly(q)
+		f.give(1, low...)
+		f.wantHeights(q, 2, 3)
+	})
+}
+
+func TestAnEmptyPageNeedsAKeeperThatHasAllThatAnotherHas(t *testing.T) {
+	for name, news := range map[string]func(*previewFleet) []*wire.Bundle{
+		"high": func(f *previewFleet) []*wire.Bundle { return f.chain[5:7] },
+		"low":  func(f *previewFleet) []*wire.Bundle { return f.branch("low") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newPreviewFleet(t, 5, 5, 5)
+			if f.wantHeights(f.follow()); f.made != fleet.Seats {
+				t.Errorf("a quiet channel has taken %d calls", f.made)
+			}
+			f.give(1, news(f)...)
+			f.wantHeights(f.follow()) // those are not kept yet
+			f.give(2, news(f)...)
+			if page, err := f.run(f.follow()); !errors.Is(err, store.ErrStalePosition) {
+				t.Fatalf("a keeper that is cut off gives %+v, %v", page, err)
+			}
+			f.keepers[0].view = fleet.View{2}
+			if page, err := f.run(f.follow()); !errors.Is(err, store.ErrStalePosition) {
+				t.Fatalf("a keeper that the others have gone on without gives %+v, %v", page, err)
+			}
+			f.keepers[0].view = f.keepers[1].view
+			q := f.follow()
+			f.runBriefly(q)
+			f.give(0, news(f)...)
+			f.wantHeights(q, news(f)[0].ID.Height, news(f)[1].ID.Height)
+		})
+	}
+}
