@@ -12,7 +12,7 @@
 | One kind of URL for each store, chosen by a probe | Chosen. On real SeaweedFS 4.18 and MinIO of January 2025, a plain write passes, and a copy gets 403. |
 
 **The probe only reads.** A store checks the signature of a GET as it does that of a PUT. So the signer asks for a missing object with each kind of URL, with the header and without. The right kind gives 404 without it, and a refusal with it.
-A probe that writes would prove more: it could tell a store that ignores the header from one that obeys it. But it leaves an object, and a new version of it each minute in a versioned bucket.
+A probe that writes would prove more: it could tell a store that ignores the header from one that obeys it. But it leaves an object, and a new version of it each time in a versioned bucket.
 So a store that refuses the header with no kind gets standard URLs and a warning in the log. We know of no real store that does so. One that did, and obeyed the header, would still have the hole.
 
 **It fails closed.** While the store gives no clear answer, no write is signed. Otherwise a client could fetch a standard URL while SeaweedFS restarts, and use it for 15 minutes.
@@ -22,4 +22,4 @@ The probe does not verify the store's certificate. Operators with a private auth
 
 **A wrong guess.** I expected `x-amz-meta-snowball-auto-extract`, which has MinIO unpack an archive over other objects, to be a second hole. MinIO refuses unsigned `x-amz-meta-` headers by itself, so that guard was taken out again.
 
-**Cost.** Two to six small requests to the store each minute while uploads go on, and the signer must now reach the store.
+**Cost.** Two to six small requests to the store every 15 minutes while uploads go on, and the signer must now reach the store.

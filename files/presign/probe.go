@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// probeEvery is how long a probe's result is used. An upgrade of the store may change it.
-	probeEvery   = time.Minute
+	// trustProven is how long a dialect is used that the store has proven, since an upgrade may change it.
+	// Where none was proven, a proxy may have been answering for a store that was down.
+	trustProven, trustUnproven = 15 * time.Minute, time.Minute
+
 	probeTimeout = 15 * time.Second
 	// probeObject does not exist, and no file can have its name.
 	probeObject = "signer-probe"
@@ -36,7 +38,7 @@ type prober struct {
 
 type finding struct {
 	dialect dialect
-	at      time.Time
+	until   time.Time
 }
 
 func newProber(b bucket) *prober {
@@ -47,40 +49,40 @@ func newProber(b bucket) *prober {
 	}}
 }
 
-// dialect probes the store, unless it has just done so. It fails for as long as the store gives no clear answers.
+// dialect probes the store, unless it has lately done so. It fails for as long as the store gives no clear answers.
 func (p *prober) dialect(keys aws.Credentials) (dialect, error) {
-	if latest := p.latest.Load(); latest != nil && time.Since(latest.at) < probeEvery {
+	if latest := p.latest.Load(); latest != nil && time.Now().Before(latest.until) {
 		return latest.dialect, nil
 	}
 	found, err, _ := p.running.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 		defer cancel()
-		d, err := p.probe(ctx, keys)
+		f, err := p.probe(ctx, keys)
 		if err == nil {
-			p.latest.Store(&finding{d, time.Now()})
+			p.latest.Store(&f)
 		}
-		return d, err
+		return f.dialect, err
 	})
 	return found.(dialect), err
 }
 
-func (p *prober) probe(ctx context.Context, keys aws.Credentials) (dialect, error) {
+func (p *prober) probe(ctx context.Context, keys aws.Credentials) (finding, error) {
 	for _, d := range []dialect{unlisted, listed, emptied} {
 		address := p.bucket.presign(operation{method: http.MethodGet, object: probeObject}, d, keys, time.Now())
 		plain, err := p.accepts(ctx, address, http.Header{})
 		if err != nil {
-			return 0, err
+			return finding{}, err
 		}
 		if !plain && d == unlisted { // every store accepts this one
-			return 0, errRefused
+			return finding{}, errRefused
 		}
 		withCopy, err := p.accepts(ctx, address, http.Header{http.CanonicalHeaderKey(copySource): {"/" + probeObject}})
 		if err != nil || plain && !withCopy {
-			return d, err
+			return finding{d, time.Now().Add(trustProven)}, err
 		}
 	}
 	slog.Warn("the store accepts a header that was not signed: unless it ignores it, have a proxy in front of the store remove it", "header", copySource)
-	return unlisted, nil
+	return finding{unlisted, time.Now().Add(trustUnproven)}, nil
 }
 
 // accepts reports whether the store takes a request for the missing object as authentic.
