@@ -34,12 +34,17 @@ type Register struct {
 	Instance uint16
 	// Port, unless zero, is where strangers can reach the sender's host.
 	Port uint16
+	// Reads asks for a Bulletin, with the notices after Cursor. Such a member may also leave a Notice.
+	Reads  bool
+	Cursor uint64
+	Notice []byte
 }
 
 // The bits of a Register's flags.
 const (
 	wantRosterBit = 1 << iota
 	renewsBit
+	readsBit
 )
 
 // Append appends the packet to b.
@@ -55,8 +60,14 @@ func (m *Register) Append(b []byte) []byte {
 	if m.Renews {
 		flags |= renewsBit
 	}
+	if m.Reads {
+		flags |= readsBit
+	}
 	b = binary.BigEndian.AppendUint16(append(b, byte(m.Reach), flags), m.Instance)
-	return binary.BigEndian.AppendUint16(b, m.Port)
+	if b = binary.BigEndian.AppendUint16(b, m.Port); m.Reads {
+		b = appendNotice(binary.AppendUvarint(b, m.Cursor), m.Notice)
+	}
+	return b
 }
 
 func parseRegister(packet []byte) (m Register, err error) {
@@ -68,6 +79,9 @@ func parseRegister(packet []byte) (m Register, err error) {
 	flags := r.Byte()
 	m.WantRoster, m.Renews = flags&wantRosterBit != 0, flags&renewsBit != 0
 	m.Instance, m.Port = link.ReadUint16(&r), link.ReadUint16(&r)
+	if m.Reads = flags&readsBit != 0; m.Reads {
+		m.Cursor, m.Notice = r.Uvarint(), readNotice(&r)
+	}
 	return m, r.Err()
 }
 
@@ -127,6 +141,7 @@ type Answer struct {
 	Seniors, Others []link.Contact
 	// Silent has a bit for each of those, the seniors lowest, that the introducer has not heard lately.
 	Silent uint8
+	Bulletin
 }
 
 // Append appends the packet to b.
@@ -136,7 +151,7 @@ func (m *Answer) Append(b []byte) []byte {
 		return binary.BigEndian.AppendUint64(b, m.Cookie)
 	}
 	b = binary.BigEndian.AppendUint64(b, m.Rank)
-	return append(link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others), m.Silent)
+	return m.append(append(link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others), m.Silent))
 }
 
 // Awake returns the contacts that are not silent, or that the caller knows better of.
@@ -164,6 +179,7 @@ func ParseAnswer(packet []byte) (Answer, error) {
 		m.Rank = r.Uint64()
 		m.Seniors = link.ReadContacts(&r, rosterHalf)
 		m.Others, m.Silent = link.ReadContacts(&r, rosterHalf), r.Byte()
+		m.Bulletin = readBulletin(&r)
 	default:
 		r.Fail()
 	}

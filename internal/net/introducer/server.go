@@ -6,8 +6,10 @@
 //
 //	0x10 echo       seconds[1], after which the introducer sends a keep-alive back
 //	0x16 register   topic[16] | member ID[8] | nonce[8] | cookie[8] | reach[1] | flags[1] | instance[2] | advertised port[2]
+//	                and with the flag for notices: cursor, as a varint | size[1], a notice
 //	0x17 challenge  nonce[8] | address seen | cookie[8]
 //	0x18 roster     nonce[8] | address seen | rank[8] | count[1], seniors | count[1], others | a bit for each that is silent[1]
+//	                and if there is a bulletin: 0x01 | young[1] | cursor, as a varint | count[1], notices with their sizes
 //	0x19 unknown    nothing: register again
 //	0x1a relay      member ID[8] | a packet for that member
 //	0x1b relayed    a packet
@@ -80,6 +82,7 @@ type Server struct {
 	cookies  hash.Hash
 	table    table
 	relayed  flow.Bucket
+	started  mono.Time
 	sweepAt  mono.Time
 	echoes   echoes
 	turnouts map[link.Topic]*turnout
@@ -97,6 +100,7 @@ func New(now mono.Time, entropy io.Reader, out Output) *Server {
 		out:      out,
 		cookies:  hmac.New(sha256.New, seeds[:32]),
 		table:    newTable(rand.New(rand.NewChaCha8([32]byte(seeds[32:])))),
+		started:  now,
 		sweepAt:  now.Add(sweepEvery),
 		turnouts: map[link.Topic]*turnout{},
 		buffer:   make([]byte, 0, link.MaxPacket),
@@ -152,6 +156,7 @@ func (s *Server) Tick(now mono.Time) {
 	s.sendEchoes(now)
 	if now >= s.sweepAt {
 		s.table.sweep(now)
+		s.table.sweepNotices(now)
 		clear(s.turnouts)
 		s.sweepAt = now.Add(sweepEvery)
 	}
@@ -202,6 +207,12 @@ func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) (prov
 	s.stats.Registrations++
 	if answer.Rank = s.table.list(now, from, m); answer.Rank == Unlisted {
 		s.stats.Unlisted++
+	} else {
+		s.table.post(now, m)
+	}
+	if m.Reads {
+		answer.Young = now.Sub(s.started) < Infancy
+		answer.Notices, answer.Cursor = s.table.noticesFor(m)
 	}
 	s.out.Packet(from, answer.Append(s.buffer[:0]))
 	return true

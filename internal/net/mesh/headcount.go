@@ -73,7 +73,7 @@ func (g *Group) Registered() (contacts []link.Contact) {
 func (r *rendezvous) voidHeadcount() {
 	r.headcount.running, r.headcount.holdsUntil = false, 0
 	for i := range r.visits {
-		r.visits[i].freshUntil = 0
+		r.visits[i].freshUntil, r.visits[i].bulletins.freshUntil = 0, 0
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // A round that has ended shows that the member has what its neighbours had. That is enough for its own work, but members
 // that have just woken agree with each other whatever they have missed. So the app is told that it is up to date only once
 //
-//   - a witness has answered, which is a member that has been shown to be up to date itself, or
+//   - a witness has answered, which is a member that has been shown to be up to date itself, and no notice gainsays it (notices.go), or
 //   - every member that the member lists and the introducers name has answered, or
 //   - some member has answered, and absent ones have been dialled for longDial.
 //
@@ -106,7 +106,9 @@ func (r *rounds) hasRecovering() bool {
 func (r *rounds) Assured() bool { return r.assured }
 
 // Witness reports whether the member's answers may end the rounds of others.
-func (r *rounds) Witness(now mono.Time) bool { return r.witnessAt <= now }
+func (r *rounds) Witness(now mono.Time) bool {
+	return r.witnessAt <= now && now < r.overdueAt() && !r.unchecked(now)
+}
 
 // Doubt returns that of the last round.
 func (r *rounds) Doubt() Doubt { return r.doubt }
@@ -114,7 +116,7 @@ func (r *rounds) Doubt() Doubt { return r.doubt }
 // SeeksWitness reports whether the members that are likely to be witnesses should be dialled. That is only for the
 // app's Sync, or all the members of a new channel would link to each other.
 func (r *rounds) SeeksWitness() bool {
-	return (r.demanded > r.vouched || r.awaitsServer) && !r.hasWitness()
+	return (r.demanded > r.vouched || r.awaitsServer) && (!r.hasWitness() || len(r.noticed) > 0)
 }
 
 // AwaitsServer reports whether a call of Sync that has ended should go on waiting for a witness, if it can.
@@ -235,8 +237,13 @@ func (s *Syncer) weigh(now mono.Time) {
 		dialUntil = max(dialUntil, s.soughtAt.Add(longDial))
 	}
 	s.excused = s.excused && s.hasRecovering()
+	s.strikeNoticed(now)
+	if len(s.noticed) > 0 {
+		dialUntil = max(dialUntil, s.overdueAt())
+	}
+	witnessed := s.hasWitness() && len(s.noticed) == 0 && !s.unchecked(now)
 	all, sure := false, false
-	if !s.hasWitness() && (counted == 0 || now < dialUntil || !s.Witness(now)) && present == len(s.member.Peers()) {
+	if !witnessed && (counted == 0 || now < dialUntil || !s.Witness(now)) && present == len(s.member.Peers()) {
 		all, sure = s.member.Everyone()
 	}
 	if !all {
@@ -247,8 +254,8 @@ func (s *Syncer) weigh(now mono.Time) {
 	}
 	doubt := NoDoubt
 	switch {
-	case s.hasWitness() || all && sure:
-		s.witnessAt = min(s.witnessAt, now)
+	case witnessed || all && sure:
+		s.witnessAt, s.noticed = min(s.witnessAt, now), nil
 	case counted == 0 && !s.excused:
 		doubt = OnlyRecovering
 	case now < dialUntil:

@@ -46,6 +46,8 @@ type Member interface {
 	CutOffAt() (at, until mono.Time)
 	// AskIntroducers has them tried at once.
 	AskIntroducers()
+	// AskNotices reports whether the introducers have answered since a time, and otherwise has them asked. Noticed gets their answers.
+	AskNotices(since mono.Time) bool
 	// ToAsk returns the same links, in the order in which a round asks them.
 	ToAsk() []*mesh.Peer
 	// Noting reports whether a new neighbour's name is on its way to the disk. AnswerHeld is called when it has got there.
@@ -209,6 +211,7 @@ func (s *Syncer) HeadsChanged(now mono.Time) {
 	if len(s.member.Peers()) == 0 {
 		s.noticeLull(now)
 	}
+	s.strikeNoticed(now)
 	s.changes.Add(now, changeMemory, 1)
 	s.stream.loggedAt = now
 	wait := leastLull

@@ -32,6 +32,8 @@ func (t *teller) Report(_, _ uint64) ([]wire.ID, frame.SummaryFlags) { return t.
 
 func (t *teller) RollCall(mono.Time, time.Duration) {}
 
+func (t *teller) AskNotices(mono.Time) bool { return true }
+
 func (t *teller) Noting(*mesh.Peer) bool { return false }
 
 func (t *teller) LastMessages(id wire.ID) []wire.ID { return t.packed[id] }

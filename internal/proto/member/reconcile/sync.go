@@ -57,6 +57,7 @@ type rounds struct {
 	Compared []*mesh.Peer
 
 	proof
+	notices
 	// Rounds up to finished have ended. One is running if running is greater, and the next is wanted if wanted is.
 	finished, running, wanted Ticket
 	// demanded is the last round that the app waits for, and vouched the last that left no neighbour out and no doubt.
@@ -129,7 +130,7 @@ func (r *rounds) Request(now mono.Time) Ticket {
 
 // Demand is Request for the app, which waits until Vouched has reached the ticket.
 func (r *rounds) Demand(now mono.Time) Ticket {
-	r.demanded, r.doubtedAt, r.soughtAt = r.Request(now), now, min(r.soughtAt, now)
+	r.demanded, r.doubtedAt, r.calledAt, r.soughtAt = r.Request(now), now, now, min(r.soughtAt, now)
 	return r.demanded
 }
 
@@ -272,7 +273,7 @@ func (s *Syncer) runRounds(now mono.Time) (lacks []Lack) {
 		for i := range s.questions {
 			lacks = s.advance(now, &s.questions[i], lacks)
 		}
-		if s.complete(now) && len(s.owed) == 0 {
+		if awaits := s.awaitsNotices(now); s.complete(now) && len(s.owed) == 0 && !awaits {
 			s.weigh(now)
 			s.finish(now)
 		}
