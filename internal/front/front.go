@@ -69,6 +69,8 @@ type front struct {
 	drainedAt mono.Time
 	// cameAt is when the packet that is being handled reached the socket.
 	cameAt mono.Time
+	// silent is true in a turn in which the keeper is stalled, and so must look dead.
+	silent bool
 	// wall is the time of the present turn. Out and notes gather what it yields.
 	wall  time.Time
 	out   udp.Batch
@@ -166,7 +168,10 @@ func (f *front) turn(datagrams []udp.Datagram, waited time.Duration) {
 	defer f.mu.Unlock()
 	g := f.group
 	now := g.config.Now()
-	f.wall = g.config.Wall()
+	f.wall, f.silent = g.config.Wall(), g.config.Board.Stalled(now)
+	if f.silent {
+		datagrams = nil
+	}
 	for _, call := range f.takeMail() {
 		call(now)
 	}
@@ -264,6 +269,9 @@ func (f *front) passNotes() {
 }
 
 func (f *front) send(to netip.AddrPort, packet []byte) {
+	if f.silent {
+		return
+	}
 	datagram := f.consent.Out(to, packet)
 	f.counts.BytesOut += uint64(len(datagram))
 	if f.out.Add(to, datagram); f.out.Len() == writeEvery {

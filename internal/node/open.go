@@ -127,7 +127,7 @@ func (d *Driver) open(dir string, c Config) (err error) {
 		FS: hooks.FS, Rand: mathrand.NewChaCha8(seed), Codec: cmp.Or[wire.Codec](hooks.Codec, wire.Direct{}), Out: output{d},
 		Wall: hooks.Wall, Steady: timer.Steady, Boot: timer.Boot(), Key: c.Key, NoCarriers: hooks.NoCarriers, BundleMeter: hooks.BundleMeter, OutboxLimit: c.OutboxLimit,
 		Asleep: c.Asleep || d.sleep.drowsy, Metered: c.Metered, WriteBehind: writeBehind, OnIntroducers: d.introducersChanged, OnTouched: d.owner.Touched, OnTickets: d.tickets.changed,
-		Opened: d.alarm.now, Advertise: public, Reserve: reserve.New(hooks.FS), Journal: journaled, Synced: d.Settled, OnDemand: onDemand, Birth: birth, KeyBirth: keyBirth, Offload: d.offload, Gateway: c.Hooks.Gateway, Server: c.Keep != nil,
+		Opened: d.alarm.now, Advertise: public, Reserve: reserve.New(hooks.FS), Journal: journaled, Syncs: bare.Syncs, Synced: d.Settled, OnDemand: onDemand, Birth: birth, KeyBirth: keyBirth, Offload: d.offload, Gateway: c.Hooks.Gateway, Server: c.Keep != nil,
 	})
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@ func (n *Node) postAnswers() {
 	if n.keeper == nil {
 		return
 	}
+	n.watchForStall()
+	n.board.SetStalled(n.stall.stalled)
 	for _, c := range n.touched {
 		c.hosted.Repost()
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Reserve store.Reserve
 	// Journal, if set, makes most commits one sync. FS must be it, or a layer on it.
 	Journal disk.Journal
+	// Syncs, if set, counts the syncs that the disk has ended. A keeper tells a long commit from a hung one by it.
+	Syncs func() uint64
 	// WriteBehind is that of [store.Options].
 	WriteBehind func(fsys disk.FS, suffix string) disk.FS
 	// Synced is true if [folder.Settle] has just succeeded.

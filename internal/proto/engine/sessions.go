@@ -79,11 +79,12 @@ func (n *Node) ticketsChanged(urgent bool) {
 	}
 }
 
-func (n *Node) sendBare(to netip.AddrPort, packet []byte) { n.config.Out.Packet(to, packet, nil) }
+func (n *Node) sendBare(to netip.AddrPort, packet []byte) { n.send(to, packet, nil) }
 
 // route hands a packet to the sessions or the mesh.
 func (n *Node) route(from netip.AddrPort, packet []byte) {
 	switch {
+	case n.stall.stalled:
 	case n.endpoint != nil && session.Owns(packet):
 		n.endpoint.Receive(n.now, from, packet)
 	case !fleet.IsInquiry(packet):

@@ -24,6 +24,9 @@ func (k *Keeper) Informed(id wire.ChannelID) bool { return k.seats.Informed(k.no
 // ListHolds implements engine.Keeper.
 func (k *Keeper) ListHolds(id wire.ChannelID) bool { return k.seats.ListHolds(k.node.Now(), id) }
 
+// KeepsUp implements engine.Keeper.
+func (k *Keeper) KeepsUp(id wire.ChannelID) bool { return k.seats.KeepsUp(k.node.Now(), id) }
+
 // Stored implements engine.Keeper.
 func (k *Keeper) Stored(id wire.ChannelID) {
 	if c := k.channels[id]; c != nil && c.Channel != nil {

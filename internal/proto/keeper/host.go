@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -173,7 +174,7 @@ func (h *host) Usage() replica.Usage {
 	}
 	usage.Full = k.countFull()
 	k.mirrors.Count(&usage)
-	if fault := k.node.DiskFault(); fault != nil {
+	if fault := cmp.Or(k.node.Stall(), k.node.DiskFault()); fault != nil {
 		usage.DiskError = fault.Error()
 	}
 	pushes := k.node.Pushes().Outcomes

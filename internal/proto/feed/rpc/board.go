@@ -25,12 +25,15 @@ const (
 	standingsLife = time.Second
 	// standingsRefresh is how often an engine that runs vouches for it.
 	standingsRefresh = standingsLife / 10
+	// StallAfter is for how long a keeper's engine may end no step, or its disk no sync, before the keeper falls silent.
+	StallAfter = 3 * time.Second
 )
 
-// Board holds the answers to looks at a keeper's channels. Answer may be called from any goroutine, and all other methods
+// Board holds the answers to looks at a keeper's channels. Answer and Stalled may be called from any goroutine, and all other methods
 // only from the engine's. The zero value is empty.
 type Board struct {
 	standings atomic.Pointer[postedStandings]
+	stalled   atomic.Bool
 	// slots has a *slot for each wire.ChannelID.
 	slots sync.Map
 	// stale holds the channels that have had an input since they were last posted.
@@ -70,6 +73,21 @@ func (b *Board) Update(now mono.Time, wall time.Time, s Standings, leases func()
 	if old := b.standings.Load(); !old.youngerThan(standingsRefresh, now, wall) || old.Standings != s {
 		b.standings.Store(&postedStandings{s, leases(), now, wall.Round(0)})
 	}
+}
+
+// SetStalled says whether the keeper's disk stalls.
+func (b *Board) SetStalled(stalled bool) {
+	if b.stalled.Load() != stalled { // a write in every step would take the cache line from all fronts
+		b.stalled.Store(stalled)
+	}
+}
+
+// Stalled reports whether the keeper cannot work, since its disk or its engine has stopped. Whoever serves from the board must then
+// be silent. So every packet that a phone gets from a keeper, even a bare acknowledgement, says that the keeper's engine runs.
+// An engine that is only far behind still ends steps.
+func (b *Board) Stalled(now mono.Time) bool {
+	s := b.standings.Load()
+	return b.stalled.Load() || s != nil && now.Sub(s.at) >= StallAfter
 }
 
 // slot is one channel's place on the board.

@@ -235,7 +235,7 @@ func (v *Client) SetList(now mono.Time, list *fleet.List) {
 // Wake lets it make calls.
 func (v *Client) Wake(now mono.Time) {
 	if !v.awake {
-		v.awake, v.pressing, v.shunsFirst = true, true, false
+		v.awake, v.pressing, v.blind = true, true, [fleet.Seats]bool{}
 		v.summoned, v.streams, v.calm, v.abreast = false, false, false, false
 		v.hangUp(now)
 		v.Changed(now)

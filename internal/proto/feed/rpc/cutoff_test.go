@@ -11,7 +11,7 @@ import (
 	"kestrel.example/skein/internal/unmet"
 )
 
-func (n *node) HearsSibling() bool { return true }
+func (n *node) KeepsUp() bool { return true }
 
 // cutOff is a keeper that hears no sibling.
 type cutOff struct {
@@ -19,7 +19,7 @@ type cutOff struct {
 	recordSync RecordSync
 }
 
-func (cutOff) HearsSibling() bool       { return false }
+func (cutOff) KeepsUp() bool            { return false }
 func (c cutOff) RecordSync() RecordSync { return c.recordSync }
 
 // watchCutOff makes so many watches at such a keeper. Each watcher that comes back makes another at once. It returns the number

@@ -51,8 +51,8 @@ type Backend interface {
 	CutSource
 	// Standing returns the view under which the log stands at this moment, or why a key is served nothing.
 	Standing(client wire.Key) (fleet.View, fleet.Refusal)
-	// HearsSibling reports whether another keeper has answered this one lately.
-	HearsSibling() bool
+	// KeepsUp reports whether the log has all that another of the channel's keepers had a moment ago.
+	KeepsUp() bool
 	Summons() Summons
 	// Offered takes the ID of each deposit, and WithFleet returns those of the members that are known to have the fleet's list.
 	Offered(id wire.ID)

@@ -14,8 +14,11 @@ import (
 
 // After a look, the client follows the feed of one of the two keepers that ended it, and watches the other.
 //
-// A silent feed passes for no news, but its keeper may be cut off. A kept message is on one of any two keepers. So the
-// watched keeper names its heads and its summons whenever they change. If the feed does not bring those heads, the client looks again.
+// A silent feed proves nothing: it may come from a mirror, or from a keeper that is cut off. So the watched keeper names its heads and
+// its summons whenever they change. If the feed does not bring those heads, the client looks again.
+//
+// A watch that stays open is the word of two seats, and a kept message is on one of any two. The watched keeper holds it only while it
+// has all that a sibling had a moment ago (endBlindWatches), and acknowledges the session's pings only while it works ([Board.Stalled]).
 
 const (
 	// watchDelay spares both calls to a phone that syncs and then sleeps at once.
@@ -39,9 +42,9 @@ type watching struct {
 	seen    []wire.ID
 	seenAt  mono.Time
 	summons uint64
-	// shunsFirst is true once a watch has been refused since the last wake.
-	shunsFirst bool
-	resumeAt   mono.Time // or 0
+	// blind is true for a seat whose last answer to a watch in this wake had no view.
+	blind    [fleet.Seats]bool
+	resumeAt mono.Time // or 0
 	// linked is true while the member has several neighbours, which bring it the news too.
 	linked bool
 }
@@ -52,7 +55,10 @@ func (v *Client) startWatching(now mono.Time, a, b int) {
 	if seat := v.readSeat(); seat == b || seat != a && v.Self[0]%2 == 1 {
 		a, b = b, a
 	}
-	if v.member.Subscribed() && !v.shunsFirst && v.Sessions.Connected(session.Server(v.keepers[0])) { // that one pushes
+	if v.blind[b] {
+		a, b = b, a
+	}
+	if v.member.Subscribed() && !v.blind[0] && v.Sessions.Connected(session.Server(v.keepers[0])) { // that one pushes
 		a, b = cmp.Or(a, b), 0
 	}
 	v.followed, v.watched, v.summons = a, b, 0
@@ -161,8 +167,8 @@ func (v *Client) isNews(id wire.ID) bool {
 
 func (v *Client) takeNews(now mono.Time, s standing, rest *wire.Reader) {
 	_, heads, _, summons := rest.Byte(), rest.IDs(nil, maxHeads), readBundles(rest), rest.Uvarint()
-	if v.watch = nil; s.view == (fleet.View{}) || rest.Err() != nil { // it refuses, or is refilling
-		v.shunsFirst = true
+	v.watch, v.blind[v.watched] = nil, s.view == (fleet.View{}) || rest.Err() != nil // it refuses, is refilling or cannot keep up
+	if v.blind[v.watched] {
 		v.LostTouch(now)
 		return
 	}

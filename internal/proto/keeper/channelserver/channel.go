@@ -35,9 +35,10 @@ type Seats interface {
 	List() *fleet.List
 	// Acts reports whether no sibling in an earlier seat is alive.
 	Acts(id wire.ChannelID) bool
-	// Informed is [replica.Seats.Informed], and ListHolds [replica.Seats.ListHolds].
+	// Informed, ListHolds and KeepsUp are those of [replica.Seats].
 	Informed(id wire.ChannelID) bool
 	ListHolds(id wire.ChannelID) bool
+	KeepsUp(id wire.ChannelID) bool
 	// Stored says that more of the channel's metadata is on disk.
 	Stored(id wire.ChannelID)
 }

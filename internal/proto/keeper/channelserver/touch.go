@@ -1,3 +1,3 @@
 package channelserver
 
-func (s backend) HearsSibling() bool { return s.config.Seats.ListHolds(s.config.ID) }
+func (s backend) KeepsUp() bool { return s.config.Seats.KeepsUp(s.config.ID) }

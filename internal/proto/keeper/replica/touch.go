@@ -51,6 +51,20 @@ func (s *Seats) ListHolds(now mono.Time, channel wire.ChannelID) bool {
 	return lately && (s.offered == nil || s.offered == s.list)
 }
 
+// KeepsUp reports whether the keeper has all that one of a channel's other keepers had a moment ago. Every kept message is on one
+// of any two, so it then lacks none but the newest.
+func (s *Seats) KeepsUp(now mono.Time, channel wire.ChannelID) bool {
+	return s.ListHolds(now, channel) && slices.ContainsFunc(s.shards[fleet.ShardOf(channel)].siblings[:], func(p *peer) bool {
+		if p == nil {
+			return false
+		}
+		if d := p.debts[channel]; d != nil {
+			return now < d.since.Add(lease)
+		}
+		return now < p.readAt.Add(lease)
+	})
+}
+
 // Slept says that so much time has passed which the clock has not counted, as in a suspended machine.
 func (s *Seats) Slept(now mono.Time, unseen time.Duration) {
 	if unseen == 0 {

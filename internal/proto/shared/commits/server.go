@@ -39,6 +39,9 @@ type serving struct {
 // Serve makes the pipeline a server's.
 func (p *Pipeline) Serve() { p.server, p.beganAt = true, mono.LongAgo }
 
+// Running reports whether a commit is, and since when.
+func (p *Pipeline) Running() (since mono.Time, running bool) { return p.beganAt, p.running }
+
 // Ready reports whether a commit may begin. If it is only too soon for that, Deadline says when to ask again.
 func (p *Pipeline) Ready(now mono.Time) bool {
 	tooSoon := p.server && now < p.beganAt.Add(commitSpacing)

@@ -34,6 +34,7 @@ type FS struct {
 	running sync.WaitGroup
 	closing chan struct{}
 	started atomic.Bool
+	syncs   atomic.Uint64
 
 	mu sync.Mutex
 	// appends holds the files with a late append.
@@ -56,6 +57,15 @@ func (p *FS) Close() {
 	p.keep(nil)
 	close(p.closing)
 	p.running.Wait()
+}
+
+// Syncs counts the syncs that have ended, well or not. It shows that a slow disk still moves.
+func (p *FS) Syncs() uint64 { return p.syncs.Load() }
+
+// SyncDir implements disk.FS.
+func (p *FS) SyncDir(dir string) error {
+	defer p.syncs.Add(1)
+	return p.FS.SyncDir(dir)
 }
 
 func (p *FS) locked(do func()) {
@@ -172,6 +182,11 @@ func (f *file) undoAppend() {
 func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
 	err = f.fs.write(func() (err error) { n, err = f.File.WriteAt(data, offset); return err })
 	return n, err
+}
+
+func (f *file) Sync() error {
+	defer f.fs.syncs.Add(1)
+	return f.File.Sync()
 }
 
 func (f *file) Truncate(size int64) error {
