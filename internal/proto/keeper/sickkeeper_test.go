@@ -90,20 +90,18 @@ func TestAKeeperWhoseLongCommitStillEndsSyncsGoesOnAnswering(t *testing.T) {
 	}
 }
 
-// The keeper runs and hears its siblings, so it looks well. Only its debts to them show that its silence means nothing.
+// The keeper's disk crawls, but it ends syncs and hears its siblings. Only its debts to them show that its silence means nothing.
 func TestAKeeperThatFailsToCopyFromItsSiblingsVouchesForNobody(t *testing.T) {
 	t.Parallel()
-	for seat := range fleet.Seats {
-		w := newWorld(t)
-		w.addSpares(0, 1000)
-		members := w.followers(12)
-		sick := w.seated(1)[seat]
-		w.drop(func(p packet) bool { return p.to == sick.addr && len(p.data) > 600 })
-		id := members[0].keep(string(make([]byte, 2000)))
-		w.reaches(7*time.Second, id, members...)
-		if w.holders(1, id) != fleet.Quorum {
-			t.Fatal("the keeper has copied the message")
-		}
+	w := newWorld(t)
+	sick := w.seated(1)[0]
+	sick.configure = func(c *engine.Config) { c.Syncs = func() uint64 { return uint64(w.now) } }
+	sick.start()
+	w.addSpares(5, 2*followerMbit)
+	members := w.followers(10)
+	sick.hangDisk()
+	if w.reaches(6*time.Second, members[0].keep("meanwhile"), members...); !sick.speaks() {
+		t.Error("the keeper is silent")
 	}
 }
 
@@ -114,9 +112,12 @@ func TestAStatusIsNeverBothSyncedAndCatchingUp(t *testing.T) {
 	bob := fleetClientOf(ann, engine.Settings{})
 	w.sleep(bob)
 	ann.keep("welcome")
+	bob.wakeUp(true)
 	bob.visit()
 	bob.Stay(w.now)
-	for range time.Second / step {
+	w.within(time.Second, "a link", bob.linked)
+	w.drop(func(p packet) bool { return p.to == bob.phone.addr }) // the neighbour has yet to say how far it is
+	for range time.Second / 2 / step {
 		if w.run(step); bob.Status().Synced && bob.Status().CatchingUp {
 			t.Fatal("it is both")
 		}
