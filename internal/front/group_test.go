@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,6 +47,8 @@ type bench struct {
 	mu         sync.Mutex
 	sent       []udp.Datagram
 	socketWait time.Duration
+	// hung is true while the engine ends no step at all. Otherwise it is only too late to get to what waits.
+	hung atomic.Bool
 }
 
 func run(t *testing.T, test func(*testing.T, *bench)) {
@@ -69,6 +72,7 @@ func run(t *testing.T, test func(*testing.T, *bench)) {
 		}})
 		b.SetFleet(&fleet.List{Keepers: []fleet.Keeper{{Addr: siblingAddr}}})
 		b.Start()
+		go b.endOtherSteps(board, over)
 		defer func() {
 			if close(over); b.Group != nil {
 				b.stop()

@@ -9,9 +9,18 @@ import (
 	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
-// endStep does what an engine does at the end of each step.
-func (b *bench) endStep() {
-	b.config.Board.Update(b.now(), time.Now(), rpc.Standings{List: 1}, func() rpc.Leases { return rpc.Leases{} })
+// endOtherSteps does what an engine does at the end of a step, every two seconds unless it hangs.
+func (b *bench) endOtherSteps(board *rpc.Board, over <-chan struct{}) {
+	for {
+		select {
+		case <-over:
+			return
+		case <-time.After(2 * time.Second):
+		}
+		if !b.hung.Load() {
+			board.Update(b.now(), time.Now(), rpc.Standings{List: 1}, func() rpc.Leases { return rpc.Leases{} })
+		}
+	}
 }
 
 func (b *bench) looksDead() bool {
@@ -23,19 +32,16 @@ func TestAKeeperLooksDeadOnlyOnceItsEngineEndsNoStep(t *testing.T) {
 		b.occupy()
 		b.call(aWatch)
 		for range 5 { // the engine is far behind, and never gets to the watch
-			b.converse(2 * time.Second)
-			if b.endStep(); b.looksDead() {
+			if b.converse(2 * time.Second); b.looksDead() {
 				t.Fatal("a keeper that is only late looks dead")
 			}
 		}
+		b.hung.Store(true)
 		if b.converse(7 * time.Second); !b.looksDead() {
 			t.Fatal("a keeper whose engine hangs looks alive")
 		}
-		for range 10 {
-			b.endStep()
-			b.converse(time.Second)
-		}
-		if b.looksDead() {
+		b.hung.Store(false)
+		if b.converse(10 * time.Second); b.looksDead() {
 			t.Error("it still looks dead, though its engine runs again")
 		}
 	})
@@ -45,11 +51,7 @@ func TestAKeeperLooksDeadWhileItsDiskStalls(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		b.call(aWatch)
 		b.config.Board.SetStalled(true)
-		for range 4 {
-			b.endStep()
-			b.converse(time.Second)
-		}
-		if !b.looksDead() {
+		if b.converse(4 * time.Second); !b.looksDead() {
 			t.Error("it looks alive")
 		}
 	})
