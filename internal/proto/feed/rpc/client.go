@@ -122,8 +122,9 @@ type Config struct {
 	Refills func() []wire.ID
 	// Intake is the node's. Only a Client needs it.
 	Intake *feed.Intake
-	// Follower may be nil.
-	Follower Follower
+	// Follower and Previewed may be nil.
+	Follower  Follower
+	Previewed Previewed
 }
 
 func (c Config) channelID() wire.ChannelID { return cmp.Or(c.Outside, c.Secret.Channel()) }

@@ -45,6 +45,7 @@ type round struct {
 	// late asks for what the member has given up.
 	late   inquiry
 	refill refill
+	later  laterLook
 }
 
 // Look begins a look, and returns its number.
@@ -102,7 +103,7 @@ func (v *Client) tickLooks(now mono.Time) {
 		v.tickBy(v.wantedAt)
 	default:
 		v.wanted, v.begun, v.inVain = false, v.begun+1, 0
-		v.rounds = append(v.rounds, &round{poll: poll{since: now}, debt: v.newDebtor(v.begun), urgent: v.pressing, late: v.askForPassed()})
+		v.rounds = append(v.rounds, &round{poll: poll{since: now}, debt: v.newDebtor(v.begun), urgent: v.pressing, late: v.askForPassed(), later: beginLaterLook(v.Previewed)})
 		v.pressing, v.doubts = false, maxDoubts
 		v.forgetUnkept()
 	}
@@ -150,6 +151,7 @@ func (v *Client) endLooks(now mono.Time) {
 			over.cancel(v.Sessions)
 			over.late.cancel(v.Sessions)
 		}
+		r.later.end(a, b)
 		v.beginGiving(now, r.debt, r.voters[a].view)
 		v.reportFetch(now)
 		if v.rounds = v.rounds[i+1:]; !v.current && r.debt.number > v.outdated {
@@ -185,6 +187,7 @@ func (v *Client) askHeads(now mono.Time, r *round, seat int) {
 			v.noticed[seat] = summons.Appeals
 			v.heardHoles(seat, known.updated(rest))
 			r.heads[seat] = v.setHolesAside(seat, r.heads[seat])
+			r.later.named[seat] = r.heads[seat]
 		}
 	})
 	if r.voters[seat].call.Urgent = r.urgent; v.member.RecordSync() != nil {
