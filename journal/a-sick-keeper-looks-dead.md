@@ -20,6 +20,9 @@ About nine earlier bugs came from mistaking overload for a fault, so the measure
 A stalled commit leaves the engine running, so the keeper could have said so in words: by ending its watches, giving up the first seat, and refusing mirrors. That is three mechanisms, each with a protocol that older nodes do not know.
 Dropping all packets is one line at each of four places, and works for older phones and siblings too.
 
+The first build took 22 s on real processes where the simulator took 6 s. In the 3 s before it fell silent, the front saw calls wait, and told its phones that it was strained.
+A strained keeper is pinged only every 15 s, and given four times as long to answer. So calls that wait for a single long step no longer count as strain.
+
 ## The word of two seats
 
 `Synced` on the keepers' word needs two seats, since a kept message is on one of any two. The first plan was for the phone to get both words itself: never follow the watched seat, count no mirror, and have each watch answered every few seconds.
@@ -28,4 +31,4 @@ On paper that doubles the watches of a large channel. It also costs an app with 
 The keepers already exchange their heads five times a second. So the watched keeper gives the second word: it holds a watch only while it has all that one sibling had 4 s ago.
 And since a stalled keeper acknowledges nothing, the ping that a session sends anyway is the periodic answer of the engine. Neither costs a packet.
 
-What this leaves: a phone notices a dead keeper only at its next ping, which is after 2 s, or up to 15 s at a keeper with 15,000 sessions. A keeper of an earlier release still hangs in the old way.
+What this leaves: a phone notices a dead keeper only at its next ping, which is after 2 s, or up to 15 s at a keeper that is strained or has 15,000 sessions. A keeper of an earlier release still hangs in the old way.

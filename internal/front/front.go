@@ -26,6 +26,9 @@ const (
 	longWait = 100 * time.Millisecond
 	// The engine may keep calls waiting engineSlack times as long as a front its packets, before fewer sessions begin.
 	engineSlack = 4
+	// Calls that wait for one step of over longStep show no overload. A front that claimed strain then would make its phones
+	// patient, just before the keeper falls silent.
+	longStep = 500 * time.Millisecond
 	// A read that brings fewer than fullBatch packets has emptied the socket.
 	fullBatch = 64
 	// writeEvery is how many packets a front gathers at most before it sends them.
@@ -212,7 +215,11 @@ func (f *front) reportDelay(now mono.Time, packets int, waited time.Duration) {
 	if packets < fullBatch {
 		f.drainedAt = now
 	}
-	f.endpoint.Waited(now, max(waited, now.Sub(f.drainedAt), f.group.inbox.callsWait()/engineSlack))
+	delay := max(waited, now.Sub(f.drainedAt))
+	if f.group.config.Board.Age(now) < longStep {
+		delay = max(delay, f.group.inbox.callsWait()/engineSlack)
+	}
+	f.endpoint.Waited(now, delay)
 }
 
 func (f *front) receive(now mono.Time, d udp.Datagram, behind bool) {

@@ -9,13 +9,13 @@ import (
 	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
-// endOtherSteps does what an engine does at the end of a step, every two seconds unless it hangs.
+// endOtherSteps does what an engine does at the end of a step, ten times a second unless it hangs.
 func (b *bench) endOtherSteps(board *rpc.Board, over <-chan struct{}) {
 	for {
 		select {
 		case <-over:
 			return
-		case <-time.After(2 * time.Second):
+		case <-time.After(time.Second / 10):
 		}
 		if !b.hung.Load() {
 			board.Update(b.now(), time.Now(), rpc.Standings{List: 1}, func() rpc.Leases { return rpc.Leases{} })
@@ -27,17 +27,27 @@ func (b *bench) looksDead() bool {
 	return b.phone.Failing(session.Server{Key: wire.KeyOf(keeperKey)})
 }
 
-func TestAKeeperLooksDeadOnlyOnceItsEngineEndsNoStep(t *testing.T) {
+func TestAKeeperWhoseEngineIsFarBehindLooksAlive(t *testing.T) {
 	run(t, func(t *testing.T, b *bench) {
 		b.occupy()
-		b.call(aWatch)
-		for range 5 { // the engine is far behind, and never gets to the watch
+		for range 10 {
+			b.call(aWatch)
 			if b.converse(2 * time.Second); b.looksDead() {
-				t.Fatal("a keeper that is only late looks dead")
+				t.Fatal("it looks dead")
 			}
 		}
+	})
+}
+
+func TestAKeeperLooksDeadOnceItsEngineEndsNoStep(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		b.occupy()
 		b.hung.Store(true)
-		if b.converse(7 * time.Second); !b.looksDead() {
+		for range 15 {
+			b.call(aWatch)
+			b.converse(180 * time.Millisecond)
+		}
+		if b.converse(4 * time.Second); !b.looksDead() {
 			t.Fatal("a keeper whose engine hangs looks alive")
 		}
 		b.hung.Store(false)

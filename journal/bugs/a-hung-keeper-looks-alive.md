@@ -6,5 +6,5 @@
   The watch was meant to be a second source. But a third of the phones followed the very seat that they watched, or a mirror of it.
 - **Fix.** A keeper that ends no step or no sync for 3 s [takes and sends no packet](../a-sick-keeper-looks-dead.md). A keeper holds a watch only while it has all that a sibling had 4 s ago.
 - **Tests.** `TestFollowersAndMirrorsGoOnBesideAKeeperWhoseDiskHangs`, `TestPhonesCarryTheChannelBesideTwoKeepersWhoseDisksHang`, `TestAKeeperThatFailsToCopyFromItsSiblingsVouchesForNobody`,
-  `TestAKeeperLooksDeadOnlyOnceItsEngineEndsNoStep`, and the case `disk_slow/followers_outlast_one_keepers_hung_disk`.
+  `TestAKeeperLooksDeadOnceItsEngineEndsNoStep`, and the case `disk_slow/followers_outlast_one_keepers_hung_disk`.
 - **Cost.** `skein fleet status` shows a stalled keeper as one that does not answer, and only its own health check says why. One that stalls for over 8 s is fenced, and compares with its siblings when it returns.

@@ -29,7 +29,7 @@ const (
 	StallAfter = 3 * time.Second
 )
 
-// Board holds the answers to looks at a keeper's channels. Answer and Stalled may be called from any goroutine, and all other methods
+// Board holds the answers to looks at a keeper's channels. Answer, Stalled and Age may be called from any goroutine, and all other methods
 // only from the engine's. The zero value is empty.
 type Board struct {
 	standings atomic.Pointer[postedStandings]
@@ -85,9 +85,14 @@ func (b *Board) SetStalled(stalled bool) {
 // Stalled reports whether the keeper cannot work, since its disk or its engine has stopped. Whoever serves from the board must then
 // be silent. So every packet that a phone gets from a keeper, even a bare acknowledgement, says that the keeper's engine runs.
 // An engine that is only far behind still ends steps.
-func (b *Board) Stalled(now mono.Time) bool {
-	s := b.standings.Load()
-	return b.stalled.Load() || s != nil && now.Sub(s.at) >= StallAfter
+func (b *Board) Stalled(now mono.Time) bool { return b.stalled.Load() || b.Age(now) >= StallAfter }
+
+// Age returns for about how long the engine has ended no step.
+func (b *Board) Age(now mono.Time) time.Duration {
+	if s := b.standings.Load(); s != nil {
+		return now.Sub(s.at)
+	}
+	return 0
 }
 
 // slot is one channel's place on the board.
