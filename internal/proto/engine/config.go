@@ -80,6 +80,8 @@ type Config struct {
 	Gateway push.Gateway
 	// AuditLooks, if set, is told of each look that a keeper's board has answered otherwise than the handler would. It is for tests, and doubles the cost of a look.
 	AuditLooks func(error)
+	// AuditSkips, if set, is told when SkipBehind begins a skip in a channel. It must not call the node. It is for tests.
+	AuditSkips func(wire.ChannelID)
 	// OnCall, if set, is told of each call that a keeper's own endpoint takes, and whether the board has answered it. The simulator charges for them.
 	OnCall func(byBoard bool)
 	// Sheds, if set, chooses the calls that a keeper's own endpoint postpones, as a front does under overload. It is for tests.
