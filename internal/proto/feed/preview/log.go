@@ -68,7 +68,7 @@ func (l *Log) Answer(member wire.Key, q *Request) ([]byte, error) {
 		return nil, err
 	}
 	p.Found, p.Passes = true, l.passes(p.Entries)
-	p.Covered = slices.DeleteFunc(slices.Clone(q.Noted), func(id wire.ID) bool { return !l.Store.Had(id) && !l.Store.MayHaveTrimmed(id) })
+	p.Covered = l.covered(q.Noted)
 	if q.Span == Summary {
 		p.New, p.Mentions = l.countNew(member, q)
 	}

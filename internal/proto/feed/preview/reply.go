@@ -56,7 +56,7 @@ type Reply struct {
 	State
 	// Found is false if the request asked for no page, or the log has no such position or message. The rest is then empty.
 	Found bool
-	// Covered holds those of the request's Noted that Heads follow, or that the keeper has trimmed.
+	// Covered holds those of the request's Noted that Heads follow.
 	Covered []wire.ID
 	// Entries are oldest first. Raws holds their messages, which the reader must parse and verify.
 	Entries []store.Entry
