@@ -261,7 +261,7 @@ func (c *Channel) isVoid(id ID) bool {
 	if !c.owned {
 		return false
 	}
-	m := c.inner.Unconfirmed(wire.ID(id))
+	m := c.inner.InOutbox(wire.ID(id))
 	if e, err := c.inner.Get(wire.ID(id)); err == nil {
 		m = e.Message
 	}

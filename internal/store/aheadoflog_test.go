@@ -61,3 +61,28 @@ func (m *model) checkPowerLoss() {
 		}
 	}
 }
+
+// A retry would be told that such a message is saved.
+func TestStrayThatTheLogDidNotKeepHasNoKey(t *testing.T) {
+	for _, fault := range []string{"failed commit", "power loss"} {
+		d := memdisk.New()
+		s := openAsAuthor(t, d)
+		kept, gone := tagged(0, 1, "kept"), tagged(0, 2, "gone")
+		must(t, errors.Join(s.Append(kept), s.Flush(), s.Append(gone)))
+		if fault == "power loss" {
+			must(t, s.outbox.Log.File.Sync())
+			d.PowerLoss(nil)
+			openAsAuthor(t, d)
+			d.PowerLoss(nil)
+			s = openAsAuthor(t, d)
+		} else if d.SetHook(failOn(memdisk.OpSync)); s.Flush() == nil {
+			t.Fatal("the commit did not fail")
+		}
+		d.SetHook(nil)
+		if _, found, err := s.FindKey(formsOf(gone), gone.Messages[0].Payload); found || err != nil {
+			t.Errorf("after a %s the key is known: %v, %v", fault, found, err)
+		}
+		must(t, s.Append(gone))
+		wantStrays(t, s, kept, gone)
+	}
+}

@@ -23,7 +23,7 @@ func (m *member) noteEncoded(s *sending) {
 	if c == nil {
 		return
 	}
-	if saved := c.Unconfirmed(s.id); saved != nil {
+	if saved := c.InOutbox(s.id); saved != nil {
 		m.recorder.Encoded(m.clock, s.room.index, s.Seq, len(saved.Alone().Raw))
 	}
 }

@@ -23,7 +23,7 @@ func answerPassesItsQuestion(t *testing.T, stop func(*person)) bool {
 	alice.restart()
 	answer, err := alice.begin("", "the answer")
 	s.wait(time.Second)
-	return err == nil && !slices.Contains(alice.channel.Unconfirmed(answer).Deps, question)
+	return err == nil && !slices.Contains(alice.channel.InOutbox(answer).Deps, question)
 }
 
 // A power loss can take the mark of the last commit. If that commit's record is then damaged, it looks like a torn

@@ -207,7 +207,7 @@ func (c *chaos) abandonRecovery(s *seat) {
 // checkRecalled fails the run if Send has answered with the ID of a message that can enter no other log.
 func (c *chaos) checkRecalled(s *seat, t try) {
 	m := c.m
-	if c.Damage > 0 || s.channel.Unconfirmed(t.id) != nil || m.holds(s.id, t.id) {
+	if c.Damage > 0 || s.channel.InOutbox(t.id) != nil || m.holds(s.id, t.id) {
 		return
 	}
 	m.world.later(m.host, func() error {

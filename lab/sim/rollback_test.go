@@ -114,9 +114,9 @@ func TestAMessageIsDatedUntilTheFirstRoundHasEndedThoughAStreamFlows(t *testing.
 	people[3].kill() // the round waits 3 s for it
 	phone.restart()
 	s.wait(2 * time.Second)
-	s.expect(phone.channel.Unconfirmed(phone.say("early")).Date > 0, "the first has a date")
+	s.expect(phone.channel.InOutbox(phone.say("early")).Date > 0, "the first has a date")
 	s.wait(10 * time.Second)
-	s.expect(phone.channel.Unconfirmed(phone.say("later")).Date == 0, "a later one needs none")
+	s.expect(phone.channel.InOutbox(phone.say("later")).Date == 0, "a later one needs none")
 }
 
 // An older copy publishes its outbox again, which the others have had and trimmed, with messages that may repeat heights.

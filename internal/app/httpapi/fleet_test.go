@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,4 +75,21 @@ func BenchmarkWake(b *testing.B) {
 			bob(204, "POST", "/v1/node/"+call, "")
 		}
 	})
+}
+
+// After a rejoin a node knows its earlier messages by their keys, also while its log lacks them.
+func TestAKeptMessageThatTheLogLacksIsCalledKept(t *testing.T) {
+	p, ctx := NewKeptPair(t, ""), Context(t)
+	p.Bob.Node.Wake()
+	id, invite := Must(p.Bob.Send(ctx, "key", []byte("hello"))), p.Ann.Invite()
+	Check(p.Bob.WaitKept(ctx, id))
+	Check(p.Bob.Node.Discard(p.Bob.ID()))
+	p.Bob.Channel = Must(p.Bob.Node.Join(invite, skein.Retain(50_000, 0)))
+	Eventually(t, "the recovery", func() bool { _, err := p.Bob.Send(ctx, "another key", []byte("again")); return err == nil })
+	Check(p.Bob.WaitKept(ctx, id))
+	p.Ann.Keep(slices.Repeat([]string{strings.Repeat("x", 50_000)}, 4)...)
+	Eventually(t, "the trimming", func() bool { _, err := p.Bob.Message(id); return err != nil })
+	if got := caller(t, p.Bob)(200, "GET", "$/messages/"+id.String()+"?wait=5&until=kept", ""); !strings.Contains(got, `"kept":true`) {
+		t.Errorf("the reply is %s", got)
+	}
 }

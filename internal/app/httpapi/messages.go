@@ -81,7 +81,10 @@ func getMessage(w http.ResponseWriter, r *http.Request, c *skein.Channel) error 
 	}
 	m, err := c.Message(id)
 	if errors.Is(err, skein.ErrUnknownMessage) {
-		return reply(w, http.StatusOK, stateReply{id.String(), state})
+		return reply(w, http.StatusOK, struct {
+			stateReply
+			Kept bool `json:"kept,omitempty"`
+		}{stateReply{id.String(), state}, c.Kept(id)})
 	}
 	if err != nil {
 		return err

@@ -31,6 +31,9 @@ func (c *Channel) checkOrder(answered []wire.ID) error {
 
 // NotePushed makes new messages wait for one that the app is to get in a push. The next commit stores that.
 func (c *Channel) NotePushed(id wire.ID) error {
+	if c.seen.Shown(id) {
+		return nil
+	}
 	pushed, room := c.composer.WithPushed(id)
 	if !room {
 		return ErrFull

@@ -68,7 +68,7 @@ func (c *Channel) Kept(id wire.ID) bool { return c.fleetClient.IsKept(id) }
 
 // AskKept has the keepers get a message of the log, whoever wrote it. The event Kept follows. The member's unconfirmed ones need no such call.
 func (c *Channel) AskKept(now mono.Time, id wire.ID) {
-	if c.node.now = now; c.client != nil && (c.Unconfirmed(id) == nil || c.outbox.ConfirmedEarly(id)) && c.fleetClient.Inquire(id) {
+	if c.node.now = now; c.client != nil && (c.InOutbox(id) == nil || c.outbox.ConfirmedEarly(id)) && c.fleetClient.Inquire(id) {
 		c.client.Changed(now)
 		c.touch()
 		c.node.settle()
@@ -123,7 +123,7 @@ func (s *services) Awake() bool { return (*Channel)(s).Awake() }
 func (s *services) Meshed() bool { return (*Channel)(s).meshed() }
 
 func (s *services) Calls() rpc.Config {
-	return rpc.Config{Secret: s.settings.Secret.Link(), Self: s.node.Key(), Unit: s.settings.Unit(), Sessions: s.node.sessions(), Touch: s.Touch, Named: s.syncer.Lacking, Refills: s.refills, Intake: &s.node.intake, Follower: (*visited)(s)}
+	return rpc.Config{Secret: s.settings.Secret.Link(), Self: s.node.Key(), Unit: s.settings.Unit(), Sessions: s.node.sessions(), Touch: s.Touch, Named: s.syncer.Lacking, Refills: s.refills, Intake: &s.node.intake, Follower: (*visited)(s), Previewed: s.seen}
 }
 
 func (s *services) refills() []wire.ID { return s.watermark.Wanted(watermark.AsHistory) }

@@ -84,8 +84,7 @@ func (e *membershipHost) SaveNow(done func()) {
 }
 
 func (e *membershipHost) Sending() bool {
-	messages, _ := e.outbox.Size()
-	return messages > 0
+	return e.outbox.Unconfirmed() > 0 || (*Channel)(e).keepersLostConfirmed()
 }
 
 func (e *membershipHost) Mending() bool {

@@ -53,7 +53,7 @@ func (c *Channel) meterDelivering(b *wire.Bundle) {
 	}
 	newMessages := 0
 	for i := range b.Messages {
-		if m := &b.Messages[i]; !c.store.Has(m.ID) && c.Unconfirmed(m.ID) == nil {
+		if m := &b.Messages[i]; !c.store.Has(m.ID) && c.InOutbox(m.ID) == nil {
 			newMessages++
 		}
 	}

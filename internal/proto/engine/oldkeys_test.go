@@ -53,7 +53,7 @@ func TestFolderWithTheMarkOfFormat1DrawsItsOwnAndKeepsItsKeys(t *testing.T) {
 	if !namesMessage(err, stamped.ID) {
 		t.Errorf("the key that only the stamp records gives %v, %v, and no error that names %v", again, err, stamped.ID)
 	}
-	if m := c.Unconfirmed(h.say(c, "new")); m.Chain() == stamped.Messages[0].Chain() {
+	if m := c.InOutbox(h.say(c, "new")); m.Chain() == stamped.Messages[0].Chain() {
 		t.Error("a new message goes on in the chain that all such folders share")
 	}
 }
@@ -64,7 +64,7 @@ func TestMessageThatFormat2BypassedStaysSavedAndHoldsUpNoOther(t *testing.T) {
 	h, c := openOld(t, folder.Membership{Mark: mark, Bypassed: []wire.ID{orphan.ID}}, func(s *store.Store) error { return s.Save(orphan, "") })
 	next := h.say(c, "next")
 	h.run(time.Minute)
-	if s := c.Status(); s.Stranded != 1 || c.State(orphan.ID) != engine.StateSaved || !c.Holds(next) || slices.Contains(c.Unconfirmed(next).Deps, orphan.ID) {
+	if s := c.Status(); s.Stranded != 1 || c.State(orphan.ID) != engine.StateSaved || !c.Holds(next) || slices.Contains(c.InOutbox(next).Deps, orphan.ID) {
 		t.Fatalf("the new message is in the log: %v; the status is %+v", c.Holds(next), s)
 	}
 }
@@ -101,7 +101,7 @@ func TestFoldersOfFormat1ShareKeysOnlyWithTheirCopies(t *testing.T) {
 		"either's backup, with another start": {folder.Settings{Membership: folder.Membership{Restored: true}}, 2, "refused"},
 	} {
 		h, first := oldFolder(t, folder.Settings{}, 1, history)
-		sent := first.Unconfirmed(h.say(first, "ok")).Alone()
+		sent := first.InOutbox(h.say(first, "ok")).Alone()
 		h, second := oldFolder(t, c.settings, c.salt, history, sent)
 		id, _, err := second.Send(h.now, "ok", []byte("ok"))
 		if got := map[string]bool{"sent": err == nil && id != sent.ID, "known": id == sent.ID, "refused": namesMessage(err, sent.ID)}; !got[c.want] {
@@ -129,7 +129,7 @@ func TestCopiesThatFormat4ToldApartStayTwoDevices(t *testing.T) {
 		return folder.Settings{Membership: folder.Membership{Mark: wire.FolderMark{number, 1}, Identity: identity, Restored: restored}}
 	}
 	h, laptop := oldFolder(t, branch(2, false), 1)
-	sent := laptop.Unconfirmed(h.say(laptop, "ok")).Alone()
+	sent := laptop.InOutbox(h.say(laptop, "ok")).Alone()
 	stamp := wire.OldStamp(oldSecret.Channel(), oldKey, wire.FolderMark{0, 7}, "old")
 	old := wire.NewSolo(oldSecret.Channel(), oldKey, wire.Nonce(append([]byte{2, 1}, stamp[:]...)), nil, []byte("old"))
 

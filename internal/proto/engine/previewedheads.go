@@ -1,18 +1,18 @@
 package engine
 
-import (
-	"fmt"
+import "kestrel.example/skein/internal/format/wire"
 
-	"kestrel.example/skein/internal/format/wire"
-)
-
-// previewedDeps returns what a message with a payload of that size must cite for the sake of previews.
-func (c *Channel) previewedDeps(payload int) ([]wire.ID, error) {
-	heads := c.seen.Heads()
-	if len(heads) > wire.DepsWith(payload)/2 {
-		return nil, fmt.Errorf("%w: the preview ends in %d branches, which are too many for one message to follow: sync first", ErrBusy, len(heads))
+// firstAheadOfLog returns the oldest saved message that waits for the log to reach a preview. All later ones wait with it.
+func (c *Channel) firstAheadOfLog() (id wire.ID, waits bool) {
+	if !c.seen.Ahead() {
+		return id, false
 	}
-	return heads, nil
+	for b := range c.outbox.Unlogged {
+		if c.seen.Awaits(b) {
+			return b.ID, true
+		}
+	}
+	return id, false
 }
 
 // awaitsPreviewed reports whether the member's messages follow a preview that the feed is about to bring. To park them meanwhile

@@ -7,6 +7,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/history"
+	"kestrel.example/skein/internal/proto/member/outbox"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -121,10 +122,13 @@ func (c *Channel) proveLog() {
 }
 
 // oldestUnconfirmed returns the oldest messages of the outbox that are not stranded. Stranded ones come
-// first, and must not stop retention for good.
+// first, and must not stop retention for good. Nor must those that wait for the catch-up to a preview, since that may need the room.
 func (c *Channel) oldestUnconfirmed() []*wire.Message {
 	stranded := c.outbox.Stranded(c.peers())
-	messages := c.outbox.After(wire.ID{}, stranded+history.HeldMessages)
+	messages := c.outbox.List(outbox.OnlyUnconfirmed, wire.ID{}, stranded+history.HeldMessages)
+	if first, waits := c.firstAheadOfLog(); waits {
+		messages = slices.DeleteFunc(messages, func(m *wire.Message) bool { return m.ID.Compare(first) >= 0 })
+	}
 	return slices.Concat(c.confirming[:min(len(c.confirming), history.HeldMessages)], messages[min(stranded, len(messages)):])
 }
 

@@ -38,7 +38,7 @@ func (c *Channel) noticeOwn(b *wire.Bundle) {
 			c.early.Forgotten(m)
 		}
 	}
-	if c.early.Len() > 0 && c.Unconfirmed(b.ID) == nil && !c.store.Has(b.ID) {
+	if c.early.Len() > 0 && c.InOutbox(b.ID) == nil && !c.store.Has(b.ID) {
 		c.early.Arrived(b)
 	}
 }
@@ -65,7 +65,7 @@ func (c *Channel) lastWritten() folder.Written {
 // noteSent takes a new message. Until its first comparison, the member cannot know whether it is an older copy.
 func (c *Channel) noteSent(b *wire.Bundle) {
 	c.recovery.Wrote(folder.Written{Height: b.ID.Height, Date: uint64(c.node.config.Wall().UnixMilli())})
-	if !c.syncer.Finished(1) && c.early.Len() < defaultOutboxLimit {
+	if c.early.Wrote(b.ID); !c.syncer.Finished(1) && c.early.Len() < defaultOutboxLimit {
 		c.early.Add(b)
 	}
 }

@@ -88,7 +88,7 @@ func TestAnEarlyConfirmationOutlastsAKillAndTheNextMessageCitesIt(t *testing.T) 
 	}
 	second := ann.send("follow-up")
 	w.run(100 * time.Millisecond)
-	if deps := ann.Unconfirmed(second).Deps; !slices.Contains(deps, first) || ann.State(second) != engine.StateSaved {
+	if deps := ann.InOutbox(second).Deps; !slices.Contains(deps, first) || ann.State(second) != engine.StateSaved {
 		t.Errorf("the next message is %v, and cites %v without %v", ann.State(second), deps, first)
 	}
 }

@@ -26,6 +26,8 @@ type Outbox struct {
 	Through uint64
 	// Strays says which kinds of row strays have ever been given.
 	Strays strayRows
+	// unsynced holds the keys of the strays that have entered the log since the last commit began, after those that it covers.
+	unsynced []keyring.Key
 
 	// Serial numbers the last entry in the file.
 	Serial  uint64
@@ -63,6 +65,21 @@ type Point struct {
 }
 
 func (o *Outbox) Point() Point { return Point{o.Serial, o.Log.Size, o.Spare.Size} }
+
+// AddStrays takes the rows of strays that have just entered the log. A failed commit takes them back with their messages.
+func (o *Outbox) AddStrays(rows []byte) {
+	o.ReplayKeyRows(rows)
+	o.Strays |= RowsByTag
+	for _, r := range keyring.ParseRows(rows) {
+		o.unsynced = append(o.unsynced, r.Key)
+	}
+}
+
+// UnsyncedStrays counts those rows.
+func (o *Outbox) UnsyncedStrays() int { return len(o.unsynced) }
+
+// StraysSynced follows a commit that has covered the first count of them.
+func (o *Outbox) StraysSynced(count int) { o.unsynced = slices.Delete(o.unsynced, 0, count) }
 
 // AddEntry writes the entry with the next serial number, or nothing. The log must be open.
 func (o *Outbox) AddEntry(h EntryHead, body []byte) error {
@@ -119,6 +136,11 @@ func (o *Outbox) Advance(p Point) {
 
 // RollBack forgets all that is not durable.
 func (o *Outbox) RollBack() {
+	for _, key := range o.unsynced {
+		delete(o.Uses, key)
+	}
+	o.unsynced = nil
+	o.DropUnusedKeys()
 	keep := len(o.Notes)
 	for ; keep > 0 && o.Notes[keep-1].Serial > o.Durable.Serial; keep-- {
 		delete(o.Uses, o.Notes[keep-1].Key)

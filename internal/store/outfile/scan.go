@@ -41,8 +41,9 @@ type Scanner struct {
 	SyncedSize int64
 	// seen counts the good copies of the last entry, and wanted how many the file should have.
 	seen, wanted int
-	// Single is true if an entry past the mark has lost a copy. No commit has then put it in the spare for certain.
-	Single bool
+	// NeedsRewrite is true if an entry past the mark has lost a copy, since no commit has then put it in the spare for certain.
+	// It is also true if part of such an entry does not count.
+	NeedsRewrite bool
 	// Known holds the messages that the file accounts for, in the outbox or confirmed.
 	Known map[wire.ID]bool
 	// erased gives the heights of the entries of that kind, by their serial numbers.
@@ -152,7 +153,7 @@ func (c *Scanner) replay(h EntryHead, body []byte) bool {
 		o.ReplayKeyRows(body)
 		o.Strays |= RowsByNonce
 	case KindStrays:
-		o.ReplayKeyRows(body)
+		c.replayStrays(h, body)
 		o.Strays |= RowsByTag
 	case kindErased:
 		c.replayErased(h.Serial, body)
@@ -171,9 +172,23 @@ func (c *Scanner) replay(h EntryHead, body []byte) bool {
 	return true
 }
 
+// replayStrays leaves out the rows past the mark whose messages the log lacks. A retry would be told that those are saved.
+func (c *Scanner) replayStrays(h EntryHead, body []byte) {
+	for row := range slices.Chunk(body, keyring.RowSize) {
+		if len(row) < keyring.RowSize {
+			return
+		}
+		if _, u := keyring.ParseRow(row); h.Serial > c.Synced && c.lacks(u.ID, false) {
+			c.NeedsRewrite = true
+		} else {
+			c.outbox.ReplayKeyRows(row)
+		}
+	}
+}
+
 // endEntry follows the last copy of an entry.
 func (c *Scanner) endEntry() {
-	c.Single = c.Single || c.seen < c.wanted && c.outbox.Serial > c.Synced
+	c.NeedsRewrite = c.NeedsRewrite || c.seen < c.wanted && c.outbox.Serial > c.Synced
 }
 
 // skipTo counts the entries through serial that were synced and are not there.

@@ -14,6 +14,9 @@ import (
 //
 // The heads are on disk before the app gets the page, and stay there while an unlogged message cites them. A start could
 // otherwise not tell such a message from one whose ancestors were lost to damage.
+//
+// The next message may come weeks later, when nobody holds those heads any more, and its readers would wait for them. So a head
+// gives way to any later heads that cover it: those of a further page, or of a look.
 
 // Seen is what one member has previewed.
 type Seen struct {
@@ -46,8 +49,14 @@ func NewSeen(log *store.Store, settings *folder.Settings, amend func(func(*folde
 // Note has the heads of a page stored, unless the log covers it. The caller must call done with the outcome of the next commit,
 // and may show the page if that is nil. Wait is false if nothing needs storing.
 func (s *Seen) Note(page *Reply) (done func(error), wait bool) {
+	covers := func(id wire.ID) bool {
+		return slices.Contains(page.Covered, id) || slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return e.Message.ID == id })
+	}
+	// Only with an entry has a second keeper confirmed the heads.
+	takesHeads := slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return !s.log.Had(e.Message.ID) }) ||
+		len(page.Entries) > 0 && slices.ContainsFunc(s.pushed(), covers)
 	var heads []wire.ID
-	if slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return !s.log.Had(e.Message.ID) }) {
+	if takesHeads {
 		heads = slices.DeleteFunc(slices.Clone(page.Heads), s.log.Had)
 	}
 	wait = slices.ContainsFunc(heads, func(id wire.ID) bool { return !slices.Contains(s.heads, id) && !slices.Contains(s.cited, id) })
@@ -60,11 +69,43 @@ func (s *Seen) Note(page *Reply) (done func(error), wait bool) {
 		if err != nil {
 			return
 		}
-		if wait {
-			s.heads = ascending(append(slices.DeleteFunc(s.heads, func(id wire.ID) bool { return slices.Contains(page.Covered, id) }), heads...))
-		}
 		s.remember(page.Entries)
+		if !takesHeads {
+			return
+		}
+		uncited := slices.DeleteFunc(heads, func(id wire.ID) bool { return slices.Contains(s.cited, id) })
+		s.heads = ascending(append(slices.DeleteFunc(s.heads, covers), uncited...))
+		if slices.ContainsFunc(s.settings.Pushed, covers) {
+			s.amend(func(settings *folder.Settings) {
+				settings.Pushed = slices.DeleteFunc(slices.Clone(settings.Pushed), covers)
+			})
+		}
 	}, wait
+}
+
+// pushed returns the messages that the app has had in pushes, and for which its next one waits. A page that covers them ends that wait.
+func (s *Seen) pushed() []wire.ID {
+	return slices.DeleteFunc(slices.Clone(s.settings.Pushed), func(id wire.ID) bool { return !s.lacks(id) })
+}
+
+func (s *Seen) lacks(id wire.ID) bool { return !s.log.Has(id) && !s.log.GivenUp(id) }
+
+// Looked implements rpc.Previewed. A head that the log still lacks after a later look lies in what the member has given up, and the
+// log's own heads follow it across that gap. Where the member has given up a keeper's head too, that one takes its place.
+//
+// If the log is whole from such a head's height on, it would have the head if the keepers' heads followed it. So they have lost it, and it stays.
+func (s *Seen) Looked(before, keepers []wire.ID) {
+	inGap := func(id wire.ID) bool { return id.Height < s.log.WholeFrom() && slices.Contains(before, id) }
+	heads := s.Heads()
+	lowest := slices.IndexFunc(heads, inGap)
+	if lowest < 0 {
+		return
+	}
+	later := slices.DeleteFunc(slices.Clone(keepers), func(id wire.ID) bool { return id.Height < heads[lowest].Height || s.log.Had(id) })
+	if later = ascending(append(later, slices.DeleteFunc(slices.Clone(heads), inGap)...)); !slices.Equal(later, heads) {
+		s.heads = later
+		s.store()
+	}
 }
 
 // store keeps the heads that a message in the outbox cites, even if that is not saved yet.
@@ -89,18 +130,18 @@ func (s *Seen) Heads() []wire.ID { return slices.DeleteFunc(slices.Clone(s.heads
 
 // Noted returns the Noted of a request.
 func (s *Seen) Noted() []wire.ID {
-	heads := s.Heads()
-	return heads[:min(len(heads), MaxIDs)]
+	ids := append(s.pushed(), s.Heads()...)
+	return ids[:min(len(ids), MaxIDs)]
 }
 
 // Saved takes each of the member's messages once it is on disk. Later ones follow it, so they need not cite the same heads.
 func (s *Seen) Saved(b *wire.Bundle) {
-	s.heads = slices.DeleteFunc(s.heads, func(id wire.ID) bool {
-		if b.Covers(id) {
+	s.heads = slices.DeleteFunc(s.heads, b.Covers)
+	for _, id := range b.Cites { // later heads may have replaced some since it was written
+		if s.Stored(id) {
 			s.cited = append(s.cited, id)
 		}
-		return b.Covers(id)
-	})
+	}
 }
 
 // Committed drops the heads that have served their purpose. Once retention had made the log forget one, it would seem to be lacking again.
@@ -117,8 +158,11 @@ func (s *Seen) Committed() {
 }
 
 // Ahead reports whether a saved message follows a preview that the log has yet to reach.
-func (s *Seen) Ahead() bool {
-	return slices.ContainsFunc(s.cited, func(id wire.ID) bool { return !s.log.Has(id) && !s.log.GivenUp(id) })
+func (s *Seen) Ahead() bool { return slices.ContainsFunc(s.cited, s.lacks) }
+
+// Awaits reports whether a saved message itself cites such a preview.
+func (s *Seen) Awaits(b *wire.Bundle) bool {
+	return slices.ContainsFunc(b.Cites, func(id wire.ID) bool { return slices.Contains(s.cited, id) && s.lacks(id) })
 }
 
 // Stored reports whether id is a head of a preview that the log may never have had.

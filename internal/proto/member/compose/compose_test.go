@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/compose"
 	"kestrel.example/skein/internal/proto/member/holdings/holdingstest"
+	"kestrel.example/skein/internal/store"
 )
 
 type author struct {
@@ -73,5 +74,28 @@ func TestBurstHasConsecutiveDatesThatNeverGoBack(t *testing.T) {
 		if got := a.say(step.live).Date; got != step.want {
 			t.Errorf("%+v: the date is %d", step, got)
 		}
+	}
+}
+
+func TestPreviewedHeadsAreFoldedOnceTheyAreGivenUp(t *testing.T) {
+	a := newAuthor(t)
+	a.Take(a.Write())
+	var heads []wire.ID
+	for range wire.DepsWith(wire.MaxText) {
+		heads = append(heads, a.Write().ID)
+	}
+	if _, err := a.composer.Deps(wire.MaxText, heads, a.Graph.Deliver); !errors.Is(err, compose.ErrBranches) {
+		t.Fatalf("while the log waits for them: %v", err)
+	}
+	a.Store.AddSkipMarker(store.SkipMarker{Gaps: slices.SortedFunc(slices.Values(heads), wire.ID.Compare)})
+	a.Check(a.Store.Flush())
+	a.Store.ApplySkipMarker()
+	deps, err := a.composer.Deps(wire.MaxText, heads, a.Graph.Deliver)
+	a.Check(err)
+	for _, dep := range deps {
+		heads = slices.DeleteFunc(heads, func(id wire.ID) bool { return id == dep || a.Find(dep) != nil && a.Find(dep).Covers(id) })
+	}
+	if len(heads) > 0 || len(deps) > wire.DepsWith(wire.MaxText) {
+		t.Errorf("%d deps leave %d heads uncovered", len(deps), len(heads))
 	}
 }

@@ -2,6 +2,7 @@ package compose
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -13,6 +14,9 @@ const (
 	// maxFolds bounds the folds that are remembered as this member's own.
 	maxFolds = 256
 )
+
+// ErrBranches means that a message cannot cite all that it must, until the log has more of that.
+var ErrBranches = errors.New("too many concurrent messages for one message to follow: sync first")
 
 // citation is the heads that a message of this member's covers. The next one need not name them again.
 type citation struct {
@@ -42,8 +46,19 @@ func (c *Composer) Deps(payload int, previewed []wire.ID, publish func(*wire.Bun
 	if last == nil {
 		former = slices.DeleteFunc(c.Held.Follows(), func(id wire.ID) bool { return slices.Contains(deps, id) })
 	}
-	former = append(former, previewed...)
-	maxHeads := wire.DepsWith(payload) - 1 - len(former) // one is kept for the previous message
+	// A fold enters the log at once, so it can cite what was given up, but nothing that the log still waits for.
+	var lacked []wire.ID
+	for _, id := range append(former, previewed...) {
+		if c.Held.Lacks(id) {
+			lacked = append(lacked, id)
+		} else {
+			deps = append(deps, id)
+		}
+	}
+	maxHeads := wire.DepsWith(payload) - 1 - len(lacked) // one is kept for the previous message
+	if maxHeads < 1 {
+		return nil, fmt.Errorf("the log lacks %d heads of what the app has read, which are %w", len(lacked), ErrBranches)
+	}
 	for len(deps) > maxHeads {
 		width := min(foldWidth, len(deps))
 		fold := wire.NewPacked(c.Channel, c.Author, deps[:width], nil)
@@ -55,7 +70,7 @@ func (c *Composer) Deps(payload int, previewed []wire.ID, publish func(*wire.Bun
 	if follows {
 		deps = append(deps, last.ID)
 	}
-	return append(deps, former...), nil
+	return append(deps, lacked...), nil
 }
 
 // ShownHeads returns the heads for a summary. It leaves out this member's folds until a message cites them.

@@ -7,8 +7,8 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// A push gives the app a message that the log may lack. The app's next message must follow it, and a member cites only
-// what it holds. So it writes nothing until it has had that message, or has given it up.
+// A push gives the app a message that the log may lack. The app's next message must follow it, and cannot cite it, since perhaps
+// nobody holds it. So the member writes nothing until it has had that message, has given it up, or has a preview that covers it.
 
 // maxPushed bounds the messages that it waits for in that way.
 const maxPushed = 256

@@ -30,7 +30,7 @@ type Departure struct {
 func (h *Holdings) Former(d Departure) folder.Former {
 	former, heads, recovering := h.settings.Former(), h.spreadHeads(d), h.settings.Recovery.Running()
 	former.KnowsLast = !recovering || h.settings.Recovery.KnowsLast
-	former.Dropped = h.outbox.Last() != nil || former.Dropped && recovering
+	former.Dropped = h.outbox.Unconfirmed() > 0 || former.Dropped && recovering
 	if id, ok := h.outbox.LastEarly(); ok { // the keepers have it, though no head of the log covers it
 		heads = recovery.Highest(math.MaxInt, heads, []wire.ID{id})
 	}
@@ -86,7 +86,7 @@ func (h *Holdings) spreadHeads(d Departure) (heads []wire.ID) {
 
 // mayBeOnlyHere reports whether b is an unconfirmed message of this member's, or a bundle that it has packed.
 func (h *Holdings) mayBeOnlyHere(b *wire.Bundle, self wire.Key) bool {
-	return b.Publisher == self && (!b.Solo() || h.Unconfirmed(b.ID) != nil)
+	return b.Publisher == self && (!b.Solo() || h.InOutbox(b.ID) != nil)
 }
 
 // Follows returns the former heads that a new message must cite, since the log's own do not cover them. One that was

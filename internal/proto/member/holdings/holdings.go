@@ -67,8 +67,8 @@ func (h *Holdings) Forgot(id wire.ID) bool {
 	return own == nil && h.store.Lookup(id) == store.Absent && !h.store.GivenUp(id)
 }
 
-// Unconfirmed returns the saved, unconfirmed message with an ID, or nil.
-func (h *Holdings) Unconfirmed(id wire.ID) *wire.Message {
+// InOutbox returns the saved message with an ID if it is unconfirmed or the log lacks it, or else nil.
+func (h *Holdings) InOutbox(id wire.ID) *wire.Message {
 	if b, saved := h.outbox.Find(id); saved {
 		return &b.Messages[0]
 	}
@@ -77,7 +77,7 @@ func (h *Holdings) Unconfirmed(id wire.ID) *wire.Message {
 
 // Saved returns the saved messages of the outbox, lowest first.
 func (h *Holdings) Saved() (saved []*wire.Bundle) {
-	for _, m := range h.outbox.After(wire.ID{}, math.MaxInt) {
+	for _, m := range h.outbox.List(outbox.AlsoConfirmed, wire.ID{}, math.MaxInt) {
 		b, _ := h.outbox.Find(m.ID)
 		saved = append(saved, b)
 	}

@@ -3,6 +3,7 @@ package holdings
 import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/member/outbox"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -30,7 +31,7 @@ func (h *Holdings) SparesAnswers(w store.SkipMarker) store.SkipMarker {
 // mayCoverFirstWord is false only if the member has written nothing, or can show that start leaves its first message out.
 // Until it has a start, its log holds only its own messages.
 func (h *Holdings) mayCoverFirstWord(start cut.Cut) bool {
-	first := h.outbox.After(wire.ID{}, 1)
+	first := h.outbox.List(outbox.AlsoConfirmed, wire.ID{}, 1)
 	entries, err := h.store.Read(h.store.First(), make([]store.Entry, 0, 1))
 	if len(entries) > 0 {
 		first = []*wire.Message{entries[0].Message}

@@ -38,7 +38,7 @@ func (h *Holdings) Withhold(now mono.Time, cutOff bool, deliver func(*wire.Bundl
 // Withholds reports whether id is such a message, or one that waits for the member's start.
 func (h *Holdings) Withholds(id wire.ID) bool {
 	_, found := slices.BinarySearchFunc(h.withheld, id, wire.ID.Compare)
-	return found || h.HoldsForStart() && h.Unconfirmed(id) != nil
+	return found || h.HoldsForStart() && h.InOutbox(id) != nil
 }
 
 // Delivered takes each bundle that enters the log. It reports whether that has released messages.

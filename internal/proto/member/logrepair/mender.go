@@ -146,7 +146,7 @@ func (m *Mender) UnconfirmedIsDamaged() bool {
 	if len(damaged) == 0 {
 		return false
 	}
-	oldest := m.Outbox.After(wire.ID{}, 1)
+	oldest := m.Outbox.List(outbox.OnlyUnconfirmed, wire.ID{}, 1)
 	return len(oldest) > 0 && slices.MaxFunc(damaged, wire.ID.Compare).Height >= oldest[0].ID.Height
 }
 

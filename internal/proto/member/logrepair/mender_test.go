@@ -97,3 +97,17 @@ func TestOrphanWaitsForWhatTheLogHasLost(t *testing.T) {
 		t.Fatal("the orphan has not followed it")
 	}
 }
+
+func TestAnswerToAPreviewIsNoOrphanOnceTheLossIsMended(t *testing.T) {
+	m := &member{Member: holdingstest.New(t)}
+	lost, previewed := m.Write(), m.Write()
+	m.Settings.Previewed = []wire.ID{previewed.ID}
+	answer, mender := m.Save(lost.ID, previewed.ID), m.mender()
+	m.Save(answer.ID)
+	if mender.FindOrphans(func(*wire.Bundle) { t.Error("it sends an orphan") }); !mender.Orphaned() {
+		t.Fatal("nothing waits for the lost message")
+	}
+	if m.Take(lost); mender.Orphaned() {
+		t.Error("the member cannot send until it has caught up")
+	}
+}

@@ -15,11 +15,7 @@ import (
 func (m *Mender) FindOrphans(send func(*wire.Bundle)) {
 	m.orphans = nil
 	sendable := map[wire.ID]bool{}
-	previewed := func(dep wire.ID) bool { return slices.Contains(m.Settings.Previewed, dep) }
-	// Format 1 trimmed what unconfirmed messages cite, and kept no record of it. That is no loss.
-	lost := func(dep wire.ID) bool {
-		return !sendable[dep] && m.Held.Lacks(dep) && !m.Store.MayHaveTrimmed(dep) && !m.Member.IsFormerHead(dep) && !previewed(dep)
-	}
+	lost := func(dep wire.ID) bool { return !sendable[dep] && m.lost(dep) }
 	for _, b := range m.Held.Saved() {
 		switch {
 		case m.Held.Settled(b.ID):
@@ -31,6 +27,12 @@ func (m *Mender) FindOrphans(send func(*wire.Bundle)) {
 		}
 	}
 	m.parkOrphans()
+}
+
+// lost reports whether the log lacks a cite of a saved message, and should have it. It never had a previewed head or a former one.
+// Format 1 trimmed what unconfirmed messages cite, and kept no record of it.
+func (m *Mender) lost(dep wire.ID) bool {
+	return m.Held.Lacks(dep) && !m.Store.MayHaveTrimmed(dep) && !m.Member.IsFormerHead(dep) && !slices.Contains(m.Settings.Previewed, dep)
 }
 
 // parkOrphans parks them, or again if they were evicted. It does the same for the messages of a member that
@@ -53,10 +55,12 @@ func (m *Mender) parkOrphans() {
 	}
 }
 
-// Orphaned reports whether the next message would depend on an orphan.
+// Orphaned reports whether the next message would depend on an orphan. One that has got back all that was lost does not count,
+// though it may still wait for the catch-up to a preview.
 func (m *Mender) Orphaned() bool {
+	lost := func(dep wire.ID) bool { return m.Held.InOutbox(dep) == nil && m.lost(dep) }
 	return slices.ContainsFunc(m.orphans, func(b *wire.Bundle) bool {
-		return !m.Store.Has(b.ID) && !slices.Contains(m.Settings.Bypassed, b.ID)
+		return !m.Store.Has(b.ID) && !slices.Contains(m.Settings.Bypassed, b.ID) && slices.ContainsFunc(b.Cites, lost)
 	})
 }
 
@@ -81,7 +85,7 @@ func (m *Mender) restoreWrappers(now mono.Time) {
 // outbox. Whoever cites or names one has had them all, and the bundles that carried them may be trimmed everywhere.
 func (m *Mender) LogOwnGaps(gaps []wire.ID) {
 	for _, last := range slices.Backward(gaps) {
-		if m.Held.Unconfirmed(last) == nil {
+		if m.Held.InOutbox(last) == nil {
 			continue
 		}
 		for b := range m.Outbox.Unlogged {

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -27,6 +29,19 @@ type early struct {
 
 // Unconfirmed returns how many of the outbox's messages are not yet confirmed.
 func (o *Outbox) Unconfirmed() int { return o.messages - o.earlyMessages }
+
+// LowestUnconfirmed returns the least height among them, saved or not, or 0.
+func (o *Outbox) LowestUnconfirmed() (height uint64) {
+	if at := slices.IndexFunc(o.chain, func(e *entry) bool { return !e.confirmed }); at >= 0 {
+		height = o.chain[at].id.Height
+	}
+	for _, e := range o.apart {
+		if e.bundle != nil {
+			height = min(cmp.Or(height, e.id.Height), e.id.Height)
+		}
+	}
+	return height
+}
 
 // ConfirmedEarly reports whether id is a confirmed message that is still in the outbox.
 func (o *Outbox) ConfirmedEarly(id wire.ID) bool {

@@ -1,8 +1,10 @@
 // Package outbox resends an author's messages until other members have them on disk. Every author runs it, and every
 // member answers its queries with receipts.
 //
-// A message is saved, then enters its author's own log, and is then confirmed by neighbours' receipts. Only
-// then does it leave the outbox. Keepers' receipts may also come first: see early.go.
+// A saved message is in one of three states. It is unconfirmed, or confirmed while its author's log still lacks it, or both
+// confirmed and logged, and then leaves the outbox. Neighbours are asked for receipts only once the log has it, so the
+// second state comes from keepers' receipts: see early.go. A message that answers a preview may be in it for a whole
+// catch-up, and cites what the log lacks. So each caller must say which states it means.
 package outbox
 
 import (
@@ -107,7 +109,7 @@ func New(out pace.Sender, log Log, mark wire.FolderMark) *Outbox {
 	return &Outbox{out: out, log: log, mark: mark, due: mono.Never}
 }
 
-// Size returns how many messages the outbox holds, and their bytes.
+// Size returns how many messages the outbox holds, confirmed or not, and their bytes.
 func (o *Outbox) Size() (messages, bytes int) { return o.messages, o.bytes }
 
 // Last returns the message that the next one must depend on, or nil.
@@ -137,17 +139,20 @@ func (o *Outbox) Find(id wire.ID) (b *wire.Bundle, saved bool) {
 	return nil, false
 }
 
-// After returns up to limit of the saved messages whose IDs follow id, in ascending order.
-func (o *Outbox) After(id wire.ID, limit int) []*wire.Message { return o.list(id, limit, true) }
+// States selects among the saved messages.
+type States uint8
 
-// UnconfirmedAfter is After without the messages that were confirmed early.
-func (o *Outbox) UnconfirmedAfter(id wire.ID, limit int) []*wire.Message {
-	return o.list(id, limit, false)
-}
+const (
+	// OnlyUnconfirmed is for what must still reach other members.
+	OnlyUnconfirmed States = iota
+	// AlsoConfirmed adds the confirmed messages that the log lacks. It is for all that the author has written beyond its log.
+	AlsoConfirmed
+)
 
-func (o *Outbox) list(after wire.ID, limit int, withConfirmed bool) (messages []*wire.Message) {
+// List returns up to limit of the saved messages whose IDs follow after, in ascending order.
+func (o *Outbox) List(states States, after wire.ID, limit int) (messages []*wire.Message) {
 	add := func(e *entry) {
-		if e.saved && e.bundle != nil && e.id.Compare(after) > 0 && (withConfirmed || !e.confirmed) {
+		if e.saved && e.bundle != nil && e.id.Compare(after) > 0 && (states == AlsoConfirmed || !e.confirmed) {
 			messages = append(messages, &e.bundle.Messages[0])
 		}
 	}

@@ -20,6 +20,8 @@ type Early struct {
 	undated bool
 	// topAtStart is the greatest height that the log had then. No message that the folder had sent and confirmed is higher.
 	topAtStart uint64
+	// wroteTo is the height of the last message since then, be it in sent or not.
+	wroteTo uint64
 	// citedAt holds, for those from before the start, the height of the lowest bundle that has come and cites or holds one.
 	citedAt map[wire.ID]uint64
 	// forgottenTop and forgottenDate are the greatest among the messages of their chain that the folder has forgotten.
@@ -36,6 +38,9 @@ func (e *Early) Len() int { return len(e.sent) }
 
 // Add takes a new message.
 func (e *Early) Add(b *wire.Bundle) { e.sent = append(e.sent, b) }
+
+// Wrote takes every new message, also after the member has stopped adding them.
+func (e *Early) Wrote(id wire.ID) { e.wroteTo = max(e.wroteTo, id.Height) }
 
 // InChain reports whether m is of the chain of the early messages.
 func (e *Early) InChain(m *wire.Message) bool {
@@ -65,7 +70,7 @@ func (e *Early) Outrun(borrowed cut.Cut) bool {
 		return false
 	}
 	last := e.sent[len(e.sent)-1]
-	outrun := borrowed.Covers(last.Chain(), max(last.ID.Height, e.topAtStart)+1)
+	outrun := borrowed.Covers(last.Chain(), max(last.ID.Height, e.topAtStart, e.wroteTo)+1)
 	if outrun && len(e.sent) > e.savedBefore {
 		e.forgottenDate = max(e.forgottenDate, borrowed.Latest(last.Chain()))
 	}

@@ -1,0 +1,142 @@
+package keeper_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/feed/preview"
+)
+
+// These tests are about which previewed heads a member's next message cites.
+
+// trimmingKeepers returns an author and a sleeper whose keepers hold 100 KB.
+func trimmingKeepers(w *world) (author, sleeper member) {
+	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 })
+	author, sleeper = w.attached(1), w.attached(1)
+	w.run(time.Second)
+	sleeper.phone.Sleep(w.now)
+	w.onlyCallKeepers()
+	return author, sleeper
+}
+
+// pushOut has an author write until the keepers have trimmed a message.
+func (m member) pushOut(id wire.ID) {
+	w := m.phone.w
+	w.t.Helper()
+	for range 4 {
+		m.keep(strings.Repeat("x", 50_000))
+	}
+	w.within(10*time.Second, "the trimming", func() bool { return w.holders(1, id) == 0 })
+}
+
+// summarise returns the head that a summary has shown.
+func (m member) summarise() wire.ID {
+	m.phone.w.t.Helper()
+	return m.page(preview.Request{Span: preview.Summary, Limit: 1, Bytes: 1}).Heads[0]
+}
+
+// cites sends a message while the member sleeps, and returns it with its deps.
+func (m member) cites(text string) (wire.ID, []wire.ID) {
+	m.phone.w.t.Helper()
+	id, _, err := m.Send(m.phone.w.now, "", []byte(text))
+	if err != nil {
+		m.phone.w.t.Fatal(err)
+	}
+	m.phone.w.run(100 * time.Millisecond)
+	pending := m.Pending(wire.ID{}, 1000)
+	return id, pending[len(pending)-1].Deps
+}
+
+func TestAMessageAfterASyncCitesNoPreviewedHeadThatWasTrimmed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob := trimmingKeepers(w)
+	ann.keep("old")
+	old := bob.summarise()
+	ann.pushOut(old)
+	last := ann.keep("news")
+	bob.skip()
+	bob.glance()
+	w.run(time.Second)
+	bob = bob.restart()
+	bob.phone.Sleep(w.now)
+	if _, deps := bob.cites("hello"); slices.Contains(deps, old) || !slices.Contains(deps, last) {
+		t.Errorf("it cites %v, where %v is trimmed and %v is the newest", deps, old, last)
+	}
+}
+
+func TestSummariesOfTrimmedHeadsDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob := trimmingKeepers(w)
+	ann.keep("first")
+	for range 4 {
+		ann.pushOut(bob.summarise())
+	}
+	last := bob.summarise()
+	if _, deps := bob.cites("hello"); !slices.Equal(deps, []wire.ID{last}) {
+		t.Errorf("it cites %v, and not just %v", deps, last)
+	}
+}
+
+// Release 0fe3b940 kept each head until the next send. The keepers have forgotten these.
+func TestASyncMendsAFolderWithHundredsOfStaleHeads(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	_, bob, ids := w.sleeperWithBacklog()
+	settings := bob.Settings()
+	for i := range 300 {
+		settings.Previewed = append(settings.Previewed, wire.ID{Height: 3, Hash: [wire.HashSize]byte{byte(i >> 8), byte(i)}})
+	}
+	must(0, folder.SaveSettings(bob.phone.disk, settings))
+	bob = bob.restart()
+	bob.skip()
+	bob.pause(false)
+	bob.glance()
+	if _, deps := bob.cites("hello"); deps[0].Height == 3 || !slices.Contains(deps, ids[len(ids)-1]) {
+		t.Errorf("it cites %v", deps)
+	}
+}
+
+// Only its author still has the question, so nothing that the keepers name follows it.
+func TestAPreviewedHeadThatTheKeepersHaveLostIsStillCited(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob := trimmingKeepers(w)
+	question := ann.keep("question")
+	bob.previewID(question)
+	ann.phone.Node = nil
+	w.loseAll()
+	w.run(3 * time.Second)
+	cy := w.attached(1)
+	for range 3 {
+		cy.keep("higher than the question")
+	}
+	bob.glance()
+	if _, deps := bob.cites("answer"); !slices.Contains(deps, question) {
+		t.Errorf("it cites %v, without %v", deps, question)
+	}
+}
+
+func TestAPreviewThatCoversPushedMessagesLetsTheMemberAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	_, bob, ids := w.sleeperWithBacklog()
+	must(0, bob.NotePushed(ids[10]))
+	must(0, bob.NotePushed(ids[20]))
+	if _, _, err := bob.Send(w.now, "", []byte("too soon")); err == nil {
+		t.Fatal("a message does not follow the pushes")
+	}
+	bob.previewID(ids[20])
+	must(0, bob.NotePushed(ids[20])) // as when a push comes twice
+	w.run(100 * time.Millisecond)
+	bob = bob.restart()
+	if _, deps := bob.cites("answer"); !slices.Contains(deps, ids[len(ids)-1]) {
+		t.Errorf("it cites %v", deps)
+	}
+}
