@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"kestrel.example/skein/internal/format/filesign"
 	"kestrel.example/skein/internal/store/disk"
@@ -17,7 +18,9 @@ import (
 // because only downloads that share both always take turns. A retry gets the same name, and so replaces what a killed download has left.
 func (c *Client) partialPath(path string, ref Ref) string {
 	download := sha256.Sum256(fmt.Appendf(nil, "%x %s", ref.fields.IndexHash, c.dir))
-	return fmt.Sprintf("%s.%x.skein-partial", path, download[:8])
+	dir, name := filepath.Split(path)
+	name = strings.ToValidUTF8(name[:min(len(name), 200)], "") // most file systems allow 255 bytes
+	return fmt.Sprintf("%s%s.%x.skein-partial", dir, name, download[:8])
 }
 
 // Download writes a file to path, and replaces any file there. The path gets the whole verified file, or is left as it was.

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"runtime"
@@ -12,8 +13,8 @@ const inMemory = runtime.GOOS == "js"
 
 func (c *Client) putFromMemory(ctx context.Context, content io.Reader, progress Progress) (Ref, error) {
 	var file memoryFile
-	size, err := c.stage(ctx, &file, content)
-	if err != nil {
+	size, err := writeStaged(&file, c.limited(ctx, content))
+	if err := cmp.Or(err, c.CheckSize(size)); err != nil {
 		return Ref{}, err
 	}
 	staged, err := readStaged(bytes.NewReader(file), int64(len(file)))

@@ -1,15 +1,18 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"kestrel.example/skein/internal/format/filesign"
 )
@@ -33,14 +36,22 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 		return Ref{}, err
 	}
 	defer os.Remove(scratch.Name())
-	hash := sha256.New()
-	size, err := c.stage(ctx, scratch, io.TeeReader(content, hash))
-	if err := errors.Join(err, scratch.Close()); err != nil {
+	whole := &digester{hash: sha256.New()}
+	content = io.TeeReader(c.limited(ctx, content), whole)
+	_, unstaged := writeStaged(scratch, content)
+	unstaged = errors.Join(unstaged, scratch.Close())
+	if errors.Is(unstaged, syscall.ENOSPC) || errors.Is(unstaged, syscall.EDQUOT) { // an earlier try's copy may be what takes the room
+		_ = os.Remove(scratch.Name())
+		_, err = io.Copy(io.Discard, content)
+	} else {
+		err = unstaged
+	}
+	if err := cmp.Or(err, c.CheckSize(whole.size)); err != nil {
 		return Ref{}, err
 	}
 
 	// An upload is named by its content, so a retry finds it and a changed file never resumes it.
-	contentHash := hash.Sum(nil)
+	contentHash := whole.hash.Sum(nil)
 	path := filepath.Join(c.dir, fmt.Sprintf("%x%s", contentHash, uploadSuffix))
 	unlock, err := c.lock(ctx, filepath.Base(path))
 	if err != nil {
@@ -51,9 +62,12 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 	if err := ctx.Err(); err != nil {
 		return Ref{}, err
 	}
-	if resuming {
-		err = os.Remove(scratch.Name())
-	} else {
+	switch {
+	case resuming:
+		_ = os.Remove(scratch.Name()) // if it stays, New deletes it later
+	case unstaged != nil:
+		err = unstaged
+	default:
 		err = os.Rename(scratch.Name(), path)
 	}
 	if err != nil {
@@ -61,7 +75,7 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 	}
 	var ref Ref
 	err = withStaged(path, func(staged *staged) (err error) {
-		ref, err = c.upload(ctx, staged, size, resuming, progress)
+		ref, err = c.upload(ctx, staged, whole.size, resuming, progress)
 		return err
 	})
 	if err == nil || errors.Is(err, ErrTooLarge) {
@@ -70,13 +84,28 @@ func (c *Client) Put(ctx context.Context, content io.Reader, progress Progress) 
 	return ref, err
 }
 
-// stage is writeStaged within the size limit.
-func (c *Client) stage(ctx context.Context, file io.WriterAt, content io.Reader) (size int64, err error) {
-	size, err = writeStaged(file, io.LimitReader(watchedReader{content, ctx.Err}, c.maxSize+1))
-	if err == nil && size > c.maxSize {
-		err = fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, c.maxSize)
+// CheckSize returns the error that Put would give for a file that is over the client's limit. Put learns that only by reading so far.
+func (c *Client) CheckSize(size int64) error {
+	if size > c.maxSize {
+		return fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, c.maxSize)
 	}
-	return size, err
+	return nil
+}
+
+// limited ends content with ctx, or one byte past the size limit.
+func (c *Client) limited(ctx context.Context, content io.Reader) io.Reader {
+	return io.LimitReader(watchedReader{content, ctx.Err}, c.maxSize+1)
+}
+
+// digester hashes and counts what is written to it.
+type digester struct {
+	hash hash.Hash
+	size int64
+}
+
+func (d *digester) Write(data []byte) (int, error) {
+	d.size += int64(len(data))
+	return d.hash.Write(data)
 }
 
 func (c *Client) upload(ctx context.Context, staged *staged, size int64, resuming bool, progress Progress) (Ref, error) {

@@ -11,17 +11,18 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"kestrel.example/skein/internal/format/filesign"
 )
 
 const (
-	// stallTimeout ends a request on which no byte has moved. A slow request may take as long as it needs.
-	stallTimeout = time.Minute
 	// A request that fails with ErrUnavailable is tried this many times, with a delay that starts at firstDelay and doubles.
+	// Tries that fail for lack of a network do not count until they have gone on for as long as a stall may last.
 	attempts   = 4
 	firstDelay = 200 * time.Millisecond
 	// maxReply bounds what is read of a signer's reply, and maxReason what is quoted of an error's body.
@@ -34,7 +35,9 @@ type store struct {
 	signer  string
 	allowed []string
 	token   func() string
-	send    func(*http.Request) (*http.Response, error)
+	sender  sender
+	// tick is stallTick, except in tests.
+	tick time.Duration
 }
 
 func newStore(config Config) (*store, error) {
@@ -44,7 +47,7 @@ func newStore(config Config) (*store, error) {
 	if len(config.Allow) == 0 {
 		return nil, errors.New("no origin of an object store is allowed")
 	}
-	s := &store{signer: config.Signer, token: config.Token, send: sender(config.Transport)}
+	s := &store{signer: config.Signer, token: config.Token, sender: newSender(config.Transport), tick: stallTick}
 	for _, address := range config.Allow {
 		origin, err := originOf(address)
 		if err != nil {
@@ -70,20 +73,33 @@ func originOf(address string) (string, error) {
 
 // do performs a request on one object, and returns at most limit bytes of the reply.
 func (s *store) do(ctx context.Context, request filesign.Request, body []byte, limit int64) ([]byte, error) {
-	for attempt := 1; ; attempt++ {
+	for failed, offline := 0, 0; ; {
 		reply, err := s.try(ctx, request, body, limit)
 		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		if !errors.Is(err, ErrUnavailable) || attempt == attempts {
+		delay := firstDelay << failed
+		if isOffline(err) && offline < stallTicks {
+			offline, delay = offline+1, s.tick
+		} else {
+			failed++
+		}
+		if !errors.Is(err, ErrUnavailable) || failed == attempts {
 			return reply, err
 		}
 		select {
-		case <-time.After(firstDelay << (attempt - 1)):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// isOffline reports whether a request has failed because the machine is between two networks.
+func isOffline(err error) bool {
+	lookup, isLookup := errors.AsType[*net.DNSError](err)
+	return isLookup && !lookup.IsNotFound && !lookup.IsTimeout ||
+		errors.Is(err, errNetworkLeft) || errors.Is(err, syscall.ENETUNREACH) || errors.Is(err, syscall.ENETDOWN)
 }
 
 func (s *store) try(ctx context.Context, request filesign.Request, body []byte, limit int64) ([]byte, error) {
@@ -129,9 +145,13 @@ func (s *store) presign(ctx context.Context, request filesign.Request) (string, 
 func (s *store) exchange(ctx context.Context, method, address string, header http.Header, body []byte, limit int64) (status int, reply []byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stall := time.AfterFunc(stallTimeout, func() { cancel(fmt.Errorf("no byte moved for %v", stallTimeout)) })
-	defer stall.Stop()
-	moving := func() error { stall.Reset(stallTimeout); return nil }
+	ctx, line := s.sender.trace(ctx)
+	stall := &stallWatch{line: line}
+	go stall.run(ctx, s.tick, cancel)
+	// The outer error of a request quotes the URL, whose signature should stay out of logs.
+	unavailable := func(err error) error {
+		return fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(context.Cause(ctx), errors.Unwrap(err), err))
+	}
 
 	request, err := http.NewRequestWithContext(ctx, method, address, nil)
 	if err != nil {
@@ -139,23 +159,25 @@ func (s *store) exchange(ctx context.Context, method, address string, header htt
 	}
 	request.Header = header
 	if len(body) > 0 {
-		request.Body, request.ContentLength = io.NopCloser(watchedReader{bytes.NewReader(body), moving}), int64(len(body))
+		request.Body, request.ContentLength = io.NopCloser(stall.watched(bytes.NewReader(body))), int64(len(body))
 	}
-	response, err := s.send(request)
+	response, err := s.sender.send(request)
 	if err != nil {
-		// The outer error quotes the URL, whose signature should stay out of logs.
-		return 0, nil, fmt.Errorf("%w: %w", ErrUnavailable, cmp.Or(errors.Unwrap(err), err))
+		return 0, nil, unavailable(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		limit = maxReason
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), limit)+bytes.MinRead))
-	if _, err := buffer.ReadFrom(watchedReader{io.LimitReader(response.Body, limit), moving}); err != nil {
-		return 0, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	if _, err := buffer.ReadFrom(stall.watched(io.LimitReader(response.Body, limit))); err != nil {
+		return 0, nil, unavailable(err)
 	}
 	return response.StatusCode, buffer.Bytes(), nil
 }
+
+// brokenOff matches S3's answers to an upload that has paused for too long, or has ended short.
+var brokenOff = regexp.MustCompile(`<Code>(RequestTimeout|IncompleteBody)</Code>`)
 
 func statusError(status int, body []byte) error {
 	kind := ErrRefused
@@ -166,7 +188,7 @@ func statusError(status int, body []byte) error {
 		return fmt.Errorf("%w: the server sent a redirect (status %d), and none is followed", ErrHostNotAllowed, status)
 	case status == http.StatusRequestEntityTooLarge:
 		kind = ErrTooLarge
-	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
+	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests, status == http.StatusBadRequest && brokenOff.Match(body):
 		kind = ErrUnavailable
 	}
 	return fmt.Errorf("%w: status %d, %q", kind, status, bytes.TrimSpace(body))

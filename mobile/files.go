@@ -67,6 +67,13 @@ func (t *Transfer) Upload(path string) (*Text, error) {
 		return nil, coded(view.BadRequest(err))
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		err = t.client.CheckSize(info.Size())
+	}
+	if err != nil {
+		return nil, coded(err)
+	}
 	ref, err := t.client.Put(t.ctx, file, t.progress)
 	return boxed(ref.String(), coded(err))
 }

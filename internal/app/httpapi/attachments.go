@@ -31,7 +31,14 @@ func (s *server) putFile(w http.ResponseWriter, r *http.Request) error {
 		return errNoFileStore
 	}
 	body := longBody{r.Body, http.NewResponseController(w)}
-	ref, err := s.attachments.Put(r.Context(), body, nil)
+	err := s.attachments.CheckSize(r.ContentLength)
+	if err != nil && r.Header.Get("Expect") != "" { // the client waits for leave to send its body
+		return err
+	}
+	var ref attachments.Ref
+	if err == nil {
+		ref, err = s.attachments.Put(r.Context(), body, nil)
+	}
 	if err != nil {
 		// Many clients read no reply until they have written their whole body. They would see a broken connection, and retry.
 		_, _ = io.CopyN(io.Discard, body, r.ContentLength)

@@ -1,0 +1,5 @@
+package files
+
+import "golang.org/x/sys/unix"
+
+func queued(fd uintptr) (int, error) { return unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }
