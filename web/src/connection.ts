@@ -28,10 +28,11 @@ export class Connection {
 
   static async open(start: Omit<Start, "client">): Promise<Connection> {
     const client = crypto.randomUUID();
-    return new Connection({ ...start, client }, await hold(namesOf(start.folder).client(client)));
+    const names = namesOf(start.folder);
+    return new Connection({ ...start, client }, await Promise.all([hold(names.open, "shared"), hold(names.client(client))]));
   }
 
-  private constructor(start: Start, release: () => void) {
+  private constructor(start: Start, releases: (() => void)[]) {
     this.#names = namesOf(start.folder);
     this.#channel = new BroadcastChannel(this.#names.client(start.client));
     this.#channel.onmessage = ({ data }: MessageEvent<ToClient>) => this.#receive(data);
@@ -43,7 +44,7 @@ export class Connection {
       if (!this.#storage || error.code === "storage_lost") void this.close(error);
       else this.#failCalls(error, (call) => !call.run); // a later call may find a worker that has started
     });
-    this.ended.addEventListener("abort", release);
+    for (const release of releases) this.ended.addEventListener("abort", release);
   }
 
   /** It is aborted once no call can succeed any more. */

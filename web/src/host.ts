@@ -19,6 +19,8 @@ export interface Exchange {
 export interface Program {
   /** The ID of its folder. */
   storage: string;
+  /** A file that exists for as long as that folder does. */
+  marker: string;
   serve(exchange: Exchange): void;
   hasKey(seed: Bytes): boolean;
 }

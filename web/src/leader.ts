@@ -5,18 +5,16 @@ import { namesOf, type Start, type ToLeader } from "./protocol.js";
 
 /** How long a tab whose worker has failed waits before it queues again. */
 const RETRY_MS = 1000;
-/** A file that every folder has: see package opfs. */
-const TABLE = "table-a";
-/** How often the leader looks for it. */
+/** How often the leader looks for its folder. */
 const WATCH_MS = 1000;
 
 /** Resolves once the folder is deleted, or the signal is aborted. A worker that was using a file at that moment may hang, and never tell. */
-async function deletion(folder: string, signal: AbortSignal): Promise<void> {
+async function deletion(folder: string, marker: string, signal: AbortSignal): Promise<void> {
   for (let directory: FileSystemDirectoryHandle | undefined; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, WATCH_MS))) {
     try {
       directory ??= await (await navigator.storage.getDirectory()).getDirectoryHandle(namesOf(folder).directory);
       // It is not awaited past the next look, since a call during the deletion may never settle.
-      await Promise.race([directory.getFileHandle(TABLE), new Promise((resolve) => setTimeout(resolve, WATCH_MS))]);
+      await Promise.race([directory.getFileHandle(marker), new Promise((resolve) => setTimeout(resolve, WATCH_MS))]);
     } catch (error) {
       if ((error as DOMException).name === "NotFoundError") return;
     }
@@ -30,7 +28,7 @@ function runWorker(start: Start, signal: AbortSignal): Promise<SkeinError | unde
   return new Promise<SkeinError | undefined>((resolve) => {
     signal.addEventListener("abort", () => resolve(undefined), { signal: ended.signal });
     worker.onmessage = ({ data }: MessageEvent<ToLeader>) => {
-      if (data.type === "ready") void deletion(start.folder, ended.signal).then(() => resolve(undefined));
+      if (data.type === "ready") void deletion(start.folder, data.marker, ended.signal).then(() => resolve(undefined));
       else resolve(data.type === "failed" ? new SkeinError(data.code, data.message) : undefined);
     };
     worker.onerror = (event) => resolve(new SkeinError("start_failed", `the worker has failed: ${event.message || "its script did not load"}`));

@@ -72,8 +72,9 @@ export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers, key, 
 export async function destroy(folder = DEFAULT_FOLDER): Promise<void> {
   checkSupport();
   const names = namesOf(folder);
-  // The lock of a node that has just been closed is not free at once.
-  await navigator.locks.request(names.leader, { signal: AbortSignal.timeout(UNLOCK_MS) }, () => removeDirectory(names.directory)).catch((error: DOMException) => {
+  // The locks of a node that has just been closed are not free at once. A frozen tab has the folder open, and is no leader.
+  const locked = async (name: string, then: () => Promise<void>): Promise<void> => navigator.locks.request(name, { signal: AbortSignal.timeout(UNLOCK_MS) }, then);
+  await locked(names.open, () => locked(names.leader, () => removeDirectory(names.directory))).catch((error: DOMException) => {
     if (error.name === "TimeoutError" || error.name === "NoModificationAllowedError") throw new SkeinError("locked", "a tab has the folder open");
     if (error.name !== "NotFoundError") throw new SkeinError("internal", error.message);
   });

@@ -11,16 +11,18 @@ export function namesOf(folder: string) {
   return {
     directory: prefix.replace(":", "-"),
     leader: `${prefix}:leader`,
+    /** Each client holds this one, shared. */
+    open: `${prefix}:open`,
     lobby: `${prefix}:lobby`,
     client: (id: string) => `${prefix}:client:${id}`,
     run: (id: string) => `${prefix}:run:${id}`,
   };
 }
 
-/** Takes a lock that nobody else holds, and returns the function that releases it. */
-export function hold(name: string): Promise<() => void> {
+/** Takes a lock, and returns the function that releases it. */
+export function hold(name: string, mode: LockMode = "exclusive"): Promise<() => void> {
   return new Promise((taken, failed) => {
-    navigator.locks.request(name, () => new Promise<void>((release) => taken(release))).catch(failed);
+    navigator.locks.request(name, { mode }, () => new Promise<void>((release) => taken(release))).catch(failed);
   });
 }
 
@@ -48,7 +50,7 @@ export interface Failure {
 }
 
 /** What a worker tells its leader. After a failure or "gone", the leader ends it. */
-export type ToLeader = Failure | { type: "gone" } | { type: "ready" };
+export type ToLeader = Failure | { type: "gone" } | { type: "ready"; marker: string };
 
 /** A worker says "started" once, and each client answers with "hello". A new client says that at once. */
 export type InLobby = { type: "started" } | { type: "hello"; client: string; key: Bytes | undefined };

@@ -95,7 +95,7 @@ function admitClients(folder: string, host: Host, program: Program): void {
   const lobby = new BroadcastChannel(names.lobby);
   lobby.onmessage = ({ data }: MessageEvent<InLobby>) => data.type === "hello" && admit(data.client, data.key);
   lobby.postMessage({ type: "started" } satisfies InLobby);
-  postMessage({ type: "ready" } satisfies ToLeader);
+  postMessage({ type: "ready", marker: program.marker } satisfies ToLeader);
 }
 
 async function start({ folder, client, options, key }: Start): Promise<void> {

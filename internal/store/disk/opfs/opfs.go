@@ -25,6 +25,8 @@ type FS struct {
 	dir js.Value
 	// onGone is called whenever the folder is found to be deleted.
 	onGone func()
+	// marker is an empty file whose name no other folder has. A handle finds whichever folder now has its path, even a new one.
+	marker string
 
 	mu    sync.Mutex // guards all below, and each file's users
 	table *table
@@ -45,6 +47,10 @@ func Open(dir js.Value, onGone func()) (*FS, error) {
 	f := &FS{dir: dir, onGone: onGone, table: t, open: map[uint64]*file{}}
 	for _, number := range stored {
 		f.sweep(number)
+	}
+	f.marker = "id-" + t.ID
+	if _, err := jscall.Await(dir, "getFileHandle", f.marker, map[string]any{"create": true}); err != nil {
+		f.marker = slotNames[0] // a folder that has none yet must open on a full quota too
 	}
 	return f, nil
 }
@@ -71,9 +77,12 @@ func (f *FS) ID() string {
 	return f.table.ID
 }
 
+// Marker names a file that exists for as long as this folder does.
+func (f *FS) Marker() string { return f.marker }
+
 // present fails if the browser has deleted the folder. Writes to open files would not show that.
 func (f *FS) present() error {
-	_, err := jscall.Await(f.dir, "getFileHandle", slotNames[0])
+	_, err := jscall.Await(f.dir, "getFileHandle", f.marker)
 	if jscall.Is(err, "NotFoundError") {
 		f.onGone()
 	}
@@ -89,6 +98,9 @@ func (f *FS) sweep(number uint64) {
 
 func (f *FS) use(number uint64) (disk.File, error) {
 	if f.open[number] == nil {
+		if err := f.present(); errors.Is(err, disk.ErrGone) { // or this could be a new folder's file
+			return nil, err
+		}
 		h, err := openHandle(f.dir, entryOf(number))
 		if err != nil {
 			_ = f.present() // for its call of onGone

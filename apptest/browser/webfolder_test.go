@@ -1,0 +1,45 @@
+package browser
+
+import (
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/storage"
+	"github.com/chromedp/chromedp"
+
+	. "kestrel.example/skein/internal/nodetest"
+)
+
+// A second tab's worker makes the folder again at once, with the same names in it.
+func TestWebSavesNothingInAFolderThatWasDeletedAndMadeAgain(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	b, second := p.open(s.URL), p.open(s.URL)
+	for range 3 {
+		b.run(`app.start({}).then(() => app.node.create("alone")).then((channel) => (app.channel = channel).send("before"))`)
+		time.Sleep(3 * time.Second)                                                                     // a worker that is still writing would notice at once
+		b.run(`void (FileSystemDirectoryHandle.prototype.getFileHandle = () => new Promise(() => {}))`) // the tab's own look comes too late
+		Must(chromedp.Call(b.ctx, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: s.URL, StorageTypes: "all"}))
+		second.do(chromedp.Reload())
+		second.run(`navigator.storage.getDirectory().then((root) => root.getDirectoryHandle("skein-default", { create: true }))
+			.then((folder) => folder.getFileHandle("table-a", { create: true })).then(() => {})`)
+		b.fails(`app.channel.send("never saved")`, "storage_lost")
+		b.do(chromedp.Reload())
+	}
+}
+
+func TestWebDestroySparesAFrozenTabsFolder(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	frozen, other := p.join(s), p.open(s.URL)
+	Must(chromedp.Call(frozen.ctx, page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: page.SetWebLifecycleStateStateFrozen}))
+	Eventually(t, "the frozen tab to give up its turn", func() bool {
+		return eval[bool](other.tab, `navigator.locks.query().then(({ held }) => !held.some(({ name }) => name.endsWith(":leader")))`)
+	})
+	other.fails(`skein.destroy()`, "locked")
+	Must(chromedp.Call(frozen.ctx, page.SetWebLifecycleState, page.SetWebLifecycleStateParams{State: page.SetWebLifecycleStateStateActive}))
+	frozen.fails(`app.channel.send("after")`, "ok")
+	frozen.run(`app.node.close()`)
+	other.fails(`skein.destroy()`, "ok")
+}
