@@ -34,7 +34,7 @@ func (e *OutdatedError) Error() string {
 
 // CheckChange reports why the fleet should not go from one list to the next. Two keepers of a shard must show that the
 // present list is the latest. A keeper that is new at its address must run there, and where a seat moves, the two that
-// stay must be running, filled and undamaged. No keeper goes while another may be copying from it.
+// stay must be running, filled and undamaged, on disks that work. No keeper goes while another may be copying from it.
 func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List) error {
 	for began := time.Now(); ; time.Sleep(askEvery) {
 		reports, err := Ask(ctx, operator, next.Keepers, replica.StatusRequest())
@@ -71,7 +71,8 @@ func checkChange(present, next *fleet.List, reports []Report) error {
 			return fmt.Errorf("%w: the keeper at %v has another list %d", ErrRisky, r.Addr, present.Number)
 		case source && (!r.has(present) || r.Status.Unfilled > 0):
 			return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
-		case source && r.Status.Filling+r.Status.Stuck+r.Status.Broken > 0: // the one that goes may have the last sound copy
+		case source && r.Status.Filling+r.Status.Stuck+r.Status.Broken > 0, // the one that goes may have the last sound copy
+			(source || needed[i]) && r.Status.DiskError != "": // it could not store the list
 			return fmt.Errorf("%w: the keeper at %v is %s", ErrRisky, r.Addr, Describe(r.Status))
 		}
 	}
