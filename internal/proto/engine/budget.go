@@ -38,7 +38,7 @@ func (n *Node) DiskFault() (fault error) {
 	for _, c := range n.channels {
 		fault = cmp.Or(fault, c.diskTrouble())
 	}
-	return cmp.Or(fault, n.folder.Unread())
+	return cmp.Or(fault, n.folder.Unread(), n.folder.OpeningFault(n.now))
 }
 
 // shareBudget divides the budget again if that is due, and has the channels that are over their share trimmed.

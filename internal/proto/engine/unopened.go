@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
@@ -15,7 +17,7 @@ func (n *Node) Unopened() []wire.ChannelID { return n.folder.Unopened() }
 // OpenRest has jobs open them. Done gets each, or nil for one that is set aside, as are those that check refuses.
 // Until then the caller must not join that channel.
 func (n *Node) OpenRest(check func(*Settings) error, done func(wire.ChannelID, *Channel)) {
-	n.folder.OpenRest(&n.jobs, channelfiles.Opened{Check: check, Done: func(_ mono.Time, opened []folder.Files, aside []wire.ChannelID) {
+	n.folder.OpenRest(n.now, &n.jobs, channelfiles.Opened{Check: check, Done: func(_ mono.Time, opened []folder.Files, aside []wire.ChannelID) {
 		for _, id := range aside {
 			done(id, nil)
 		}
@@ -28,4 +30,7 @@ func (n *Node) OpenRest(check func(*Settings) error, done func(wire.ChannelID, *
 }
 
 // Hasten has one of them opened next.
-func (n *Node) Hasten(id wire.ChannelID) { n.folder.Hasten(id) }
+func (n *Node) Hasten(id wire.ChannelID) { n.folder.Hasten(n.now, id) }
+
+// OpeningFor returns for how long the oldest of those jobs has run.
+func (n *Node) OpeningFor(now mono.Time) time.Duration { return n.folder.OpeningFor(now) }

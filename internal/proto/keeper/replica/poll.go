@@ -31,6 +31,9 @@ type peer struct {
 	seats, shared shardSet
 	// vouchedAt is when the last poll was sent whose report showed that this keeper is not fenced.
 	heardAt, vouchedAt mono.Time
+	// answeredAt is when its last report came, and overdue is true if a poll has timed out since. Its own polls then do not count as being heard.
+	answeredAt mono.Time
+	overdue    bool
 	// readAt is when the last poll was sent whose report ended its feed.
 	readAt mono.Time
 	// pollAt is when the next poll is sent. It replaces any that is still out, which cancel ends.
@@ -84,14 +87,20 @@ func (p *peer) pollAnew(now mono.Time) {
 	p.pollAt, p.cancel = now, nil
 }
 
+// await notes that a call leaves.
+func (p *peer) await(now mono.Time) {
+	p.sentAt, p.pollAt = now, now.Add(min(max(2*p.took, lease), longestPoll))
+}
+
 func (s *Seats) poll(sentAt mono.Time, p *peer) {
 	if p.cancel != nil { // whatever holds it up may be the session's
-		p.took, s.pollsReplaced = sentAt.Sub(p.sentAt), s.pollsReplaced+1
+		p.took, p.overdue, s.pollsReplaced = sentAt.Sub(p.sentAt), true, s.pollsReplaced+1
+		p.heardAt = p.answeredAt
 		p.cancel()
 		s.host.Redial(p.Keeper)
 	}
 	request := poll{list: s.list.Number, generation: s.self.generation, cursor: p.cursor, wants: p.wants, questions: p.questions}
-	p.sentAt, p.pollAt = sentAt, sentAt.Add(min(max(2*p.took, lease), longestPoll))
+	p.await(sentAt)
 	p.cancel = s.host.Call(p.Keeper, request.append(), func(now mono.Time, answer []byte) {
 		p.pollAt, p.cancel, p.hurried, p.took = now.Add(pollEvery), nil, false, now.Sub(sentAt)
 		if r, ok := parseReport(answer); ok {
@@ -132,9 +141,14 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	if from.Addr.IsValid() && from.Addr != p.Addr && q.generation.after(p.generation) {
 		return report{list: r.list}
 	}
-	p.heardAt, s.polledAt = now, now
+	// One that calls and cannot be called would tell a sibling that restarts nothing. So it stays fenced until it answers.
+	if s.polledAt = now; !p.overdue {
+		p.heardAt = now
+	} else if p.generation.isFence() {
+		return report{list: r.list}
+	}
 	s.noteGaps(now)
-	if s.hear(now, p, q.generation); len(s.unopened) > 0 {
+	if s.hear(now, p, q.generation); len(s.unopened) > 0 && !s.openingHangs {
 		return report{list: r.list}
 	}
 	for _, other := range s.peers {
@@ -142,9 +156,9 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	}
 	// One that has lost a seat lets go on this word, and may hold what no sibling does.
 	r.ready &= s.where(func(i fleet.Shard, _ *shard) bool { return p.seats.has(i) || p.ended && p.owing[i] == 0 })
-	r.whole, r.unused = s.where(s.whole), s.record.Unused
-	lagging := s.lagging()
-	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.attested(i, sh) })
+	lagging, unopened := s.lagging(), s.unopenedShards()
+	r.whole, r.unused = s.where(s.whole)&^unopened, s.record.Unused
+	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.attested(i, sh) }) &^ unopened
 	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
 	size := 0
@@ -178,10 +192,10 @@ func (s *Seats) hear(now mono.Time, p *peer, g Generation) {
 
 func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 	if r.list < s.list.Number {
-		s.publish(p) // until it has stored the list it tells nothing, and so counts as silent
+		s.publish(now, p) // until it has stored the list it tells nothing, and so counts as silent
 		return
 	}
-	if p.heardAt = now; r.list > s.list.Number {
+	if p.heardAt, p.answeredAt, p.overdue = now, now, false; r.list > s.list.Number {
 		if list, err := fleet.ParseList(r.newer); err == nil {
 			s.Offer(now, list)
 		}
@@ -229,9 +243,9 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 	}
 }
 
-// publish gives a peer the list, and then polls it again.
-func (s *Seats) publish(p *peer) {
-	p.pollAt = mono.Never
+// publish gives a peer the list, and then polls it again. The call is replaced as a poll is.
+func (s *Seats) publish(now mono.Time, p *peer) {
+	p.await(now)
 	p.cancel = s.host.Call(p.Keeper, PublishRequest(s.list), func(now mono.Time, _ []byte) { p.pollAt, p.cancel = now.Add(pollEvery), nil })
 }
 

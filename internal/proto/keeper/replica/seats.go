@@ -126,8 +126,9 @@ type Seats struct {
 	feed   feed
 	// replicated holds the channels that another keeper's feed has named.
 	replicated map[wire.ChannelID]bool
-	// unopened holds the channels on its disk that this run has yet to open.
-	unopened map[wire.ChannelID]bool
+	// unopened holds the channels on its disk that this run has yet to open. OpeningHangs is true once a job has taken too long over some.
+	unopened     map[wire.ChannelID]bool
+	openingHangs bool
 	// confirmedAt is when another keeper has last shown the same list, and polledAt when one has last reached this one.
 	confirmedAt, polledAt mono.Time
 	intakeWait            time.Duration
@@ -197,7 +198,7 @@ func (s *Seats) adopt(now mono.Time, list *fleet.List) {
 	}
 	s.list, s.peers, s.polledAt = list, nil, now
 	for _, k := range list.Keepers {
-		p := cmp.Or(known[k.Key], &peer{heardAt: now, readAt: mono.LongAgo, pollAt: now})
+		p := cmp.Or(known[k.Key], &peer{heardAt: now, answeredAt: now, readAt: mono.LongAgo, pollAt: now})
 		p.Keeper, p.seats, p.shared = k, 0, 0
 		s.peers = append(s.peers, p)
 	}

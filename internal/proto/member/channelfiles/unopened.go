@@ -1,7 +1,10 @@
 package channelfiles
 
 import (
+	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
@@ -18,6 +21,8 @@ const (
 	backgroundBatch, backgroundJobs = 32, 3
 	// A channel that is asked for gets a job of its own, of which urgentJobs run beside the others.
 	urgentJobs = 32
+	// hungAfter is how long a job may run before the disk is called failing.
+	hungAfter = 10 * time.Second
 )
 
 // unopened holds the channels that a start has left for later.
@@ -25,7 +30,8 @@ type unopened struct {
 	// waiting holds those that no job has taken. Order and urgent list them, and some that have been taken.
 	waiting       map[wire.ChannelID]bool
 	order, urgent []wire.ChannelID
-	running       map[*Opening]bool
+	// running holds the others, with the time at which their job began.
+	running map[*Opening]mono.Time
 	// background and hastened count the running jobs of each kind. Width bounds the former.
 	background, hastened, width int
 	// replayed is true if the start has made the journal durable, and settled once a job has done that for all files.
@@ -45,7 +51,7 @@ type Opened struct {
 
 func (f *Folder) leaveUnopened(ids []wire.ChannelID, replayed bool) (err error) {
 	u := &f.unopened
-	u.order, u.replayed, u.waiting, u.running = ids, replayed, map[wire.ChannelID]bool{}, map[*Opening]bool{}
+	u.order, u.replayed, u.waiting, u.running = ids, replayed, map[wire.ChannelID]bool{}, map[*Opening]mono.Time{}
 	for _, id := range ids {
 		u.waiting[id] = true
 	}
@@ -59,48 +65,67 @@ func (f *Folder) Unopened() []wire.ChannelID { return slices.Clone(f.unopened.or
 // UnopenedCount returns how many have yet to be opened or set aside.
 func (f *Folder) UnopenedCount() int { return len(f.unopened.waiting) + len(f.unopened.running) }
 
+// OpeningFor returns for how long the oldest job has run, or 0 if none is running.
+func (f *Folder) OpeningFor(now mono.Time) time.Duration {
+	return now.Sub(slices.Min(slices.AppendSeq([]mono.Time{now}, maps.Values(f.unopened.running))))
+}
+
+// OpeningFault returns an error while a job hangs. It cannot tell at which of the job's channels.
+func (f *Folder) OpeningFault(now mono.Time) error {
+	var held []string
+	for o, since := range f.unopened.running {
+		if now.Sub(since) >= hungAfter {
+			held = append(held, o.id.String())
+		}
+	}
+	if len(held) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the disk does not answer: it has held up the opening of %d channels for over %v, from %s to %s", len(held), hungAfter, slices.Min(held), slices.Max(held))
+}
+
 // OpenRest begins to open them. A further job syncs the whole folder. That waits for all other programs' writes to the volume,
 // so nothing waits for it. Until it has ended each channel has its own files synced, which is dear, and so only one job runs in the background.
-func (f *Folder) OpenRest(jobs *offload.Queue, done Opened) {
+func (f *Folder) OpenRest(now mono.Time, jobs *offload.Queue, done Opened) {
 	u := &f.unopened
 	if u.jobs, u.done, u.width = jobs, done, 1; len(u.waiting) == 0 {
 		return
 	}
 	var err error
-	jobs.Start(offload.Job{Waits: true, Run: func() { err = folder.Settle(f.config.FS) }, Done: func(mono.Time) {
+	jobs.Start(offload.Job{Waits: true, Run: func() { err = folder.Settle(f.config.FS) }, Done: func(now mono.Time) {
 		u.settled, u.width = err == nil, backgroundJobs
-		f.startOpenings()
+		f.startOpenings(now)
 	}})
-	f.startOpenings()
+	f.startOpenings(now)
 }
 
 // Hasten has a channel opened next, if it still waits.
-func (f *Folder) Hasten(id wire.ChannelID) {
+func (f *Folder) Hasten(now mono.Time, id wire.ChannelID) {
 	if u := &f.unopened; u.waiting[id] && !slices.Contains(u.urgent, id) {
 		u.urgent = append(u.urgent, id)
-		f.startOpenings()
+		f.startOpenings(now)
 	}
 }
 
-func (f *Folder) startOpenings() {
+func (f *Folder) startOpenings(now mono.Time) {
 	u := &f.unopened
 	for u.hastened < urgentJobs && len(u.urgent) > 0 {
-		f.startOpening(&u.urgent, 1, &u.hastened)
+		f.startOpening(now, &u.urgent, 1, &u.hastened)
 	}
 	for u.background < u.width && len(u.order) > 0 {
-		f.startOpening(&u.order, backgroundBatch, &u.background)
+		f.startOpening(now, &u.order, backgroundBatch, &u.background)
 	}
 }
 
 // startOpening takes up to so many channels from the front of a line, for a job that is counted while it runs.
-func (f *Folder) startOpening(line *[]wire.ChannelID, most int, count *int) {
+func (f *Folder) startOpening(now mono.Time, line *[]wire.ChannelID, most int, count *int) {
 	u := &f.unopened
 	var batch []*Opening
 	for ; len(*line) > 0 && len(batch) < most; *line = (*line)[1:] {
 		if id := (*line)[0]; u.waiting[id] {
 			o := f.newOpening(id)
 			delete(u.waiting, id)
-			batch, u.running[o] = append(batch, o), true
+			batch, u.running[o] = append(batch, o), now
 		}
 	}
 	if len(batch) == 0 {
@@ -135,7 +160,7 @@ func (f *Folder) finishOpenings(now mono.Time, batch []*Opening) {
 		}
 	}
 	done := u.done.Done
-	if f.startOpenings(); f.UnopenedCount() == 0 {
+	if f.startOpenings(now); f.UnopenedCount() == 0 {
 		u.waiting, u.running, u.files = nil, nil, nil
 	}
 	done(now, opened, aside)
