@@ -30,7 +30,7 @@ type mustering struct {
 
 func (g *Group) tickPeerLists(now mono.Time) {
 	m, n, v := &g.summons.mustering, g.node, g.rendezvous.guide()
-	switch linked := len(g.peers) > 0; {
+	switch linked := g.links() > 0; {
 	case m.dueAt == 0 || linked != m.linked:
 		*m = mustering{linked: linked, dueAt: now.Add(n.atPace(peerListEvery))}
 		g.wake(m.dueAt)
@@ -49,7 +49,7 @@ func (n *Node) receivePeerList(now mono.Time, packet []byte) {
 	for _, g := range n.groups {
 		if s := &g.summons; err == nil && s.on && s.mustering.asked > 0 && s.mustering.nonce == peerList.Nonce && !g.asleep {
 			g.dialMustered(now, peerList.Stayers, firstLinks)
-			g.dialMustered(now, peerList.Others, peerListLinks-len(g.peers))
+			g.dialMustered(now, peerList.Others, peerListLinks-g.links())
 		}
 	}
 }

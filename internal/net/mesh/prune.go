@@ -33,7 +33,7 @@ type pruning struct {
 
 // holdsTogether reports whether p is a link by which the node hangs from those that came before it, or gets old history.
 func (g *Group) holdsTogether(p *Peer) bool {
-	return p.id == g.sponsor || p.id == g.rendezvous.anchor || p.id == g.lost.approached || g.rendezvous.surveyedAt(p.id) != nil
+	return !p.shunned && (p.id == g.sponsor || p.id == g.rendezvous.anchor || p.id == g.lost.approached || g.rendezvous.surveyedAt(p.id) != nil)
 }
 
 // dependable reports whether p counts among the links that will stay.
@@ -115,11 +115,4 @@ func (g *Group) receiveRelease(now mono.Time, p *Peer, shed bool) {
 func (g *Group) replace(now mono.Time, p *Peer) {
 	p.shed, p.offers, p.keepUntil = true, 0, now
 	g.wake(now)
-}
-
-// Shun stops counting on a link that the channel has no use for. It stays open until there is another, since a
-// member that was sent away would dial again.
-func (g *Group) Shun(now mono.Time, p *Peer) {
-	g.replace(now, p)
-	g.SetUse(now, p, Unused)
 }

@@ -28,7 +28,7 @@ func (g *Group) retryPause(age time.Duration, e *lostEntry) time.Duration {
 		return g.node.about(rarestRetry)
 	}
 	limit := usualRetry
-	if g.anchored() && len(g.peers) > 0 {
+	if g.anchored() && g.links() > 0 {
 		limit = rarestRetry
 	}
 	return g.node.about(min(max(age/8, time.Second), limit))
@@ -41,7 +41,7 @@ func (g *Group) hasten(now mono.Time) {
 	if l.relaxed = g.relaxed(); !was || l.relaxed {
 		return
 	}
-	l.all = l.all || len(g.peers) < firstLinks
+	l.all = l.all || g.links() < firstLinks
 	g.search.dropped(now, anyColour)
 	for i := range l.entries {
 		e := &l.entries[i]
@@ -85,7 +85,7 @@ func (g *Group) retryAll(now mono.Time) {
 // mayBeCutOff reports whether the neighbours that are gone may have been the only way to the other members. Links that
 // remain prove nothing, since their ends may be cut off too, and no walk leaves such an island. An anchor does.
 func (g *Group) mayBeCutOff() bool {
-	return !g.relaxed() && g.lost.losses >= min(2, len(g.peers)) && (len(g.peers) == 0 || !g.anchored())
+	return !g.relaxed() && g.lost.losses >= min(2, g.links()) && (g.links() == 0 || !g.anchored())
 }
 
 // fallBack lists all the members and addresses that the group has heard of.
@@ -130,14 +130,14 @@ func (g *Group) tickLost(now mono.Time) {
 		l.nextAt = n.deafTurn(now, pause)
 	case !g.due(now, next.dueAt):
 		return
-	case g.demand == Idle && len(g.peers) > 0:
+	case g.demand == Idle && g.links() > 0:
 		l.nextAt = g.retryAt(now, g.retryPause(age, next))
 	default:
 		l.nextAt = g.retryAt(now, g.retryPause(age/2, next)/2)
 	}
 	g.wake(l.nextAt)
 	g.retryForAll(now, next)
-	if now.Sub(next.since) > lostLife && len(g.peers) > 0 {
+	if now.Sub(next.since) > lostLife && g.links() > 0 {
 		gone := *next
 		l.entries = slices.DeleteFunc(l.entries, func(e lostEntry) bool { return e == gone })
 		g.changed = true

@@ -60,7 +60,7 @@ func (g *Group) settled(now mono.Time) bool { return g.introduced() && now >= g.
 func (g *Group) wantsRoster() bool {
 	r := &g.rendezvous
 	// The eldest needs no anchor. But among many that have left, the others may take minutes to find it.
-	if !g.anchored() || len(g.peers) == 0 && r.othersAwake || g.stranded() {
+	if !g.anchored() || g.links() == 0 && r.othersAwake || g.stranded() {
 		return true
 	}
 	anchor := g.linkTo(r.anchor)
@@ -71,10 +71,10 @@ func (g *Group) wantsRoster() bool {
 // linksLeft returns how many links are up, or 0 if none answers its probes. A member that may be cut off so dials
 // others while it waits for the verdict on those.
 func (g *Group) linksLeft() int {
-	if g.find(func(p *Peer) bool { return p.probes < doubtAfter }) == nil {
+	if g.find(func(p *Peer) bool { return p.probes < doubtAfter && !p.shunned }) == nil {
 		return 0
 	}
-	return len(g.peers)
+	return g.links()
 }
 
 // stranded reports whether the group is missing a conversation, because none of its precarious links answers. It then dials
@@ -87,13 +87,13 @@ func (g *Group) fewest() int { return max(firstLinks, g.needed) }
 // Need has the group look for so many links, however quiet it is, until it is told another number.
 func (g *Group) Need(now mono.Time, links int) {
 	before := g.needed
-	if g.needed = links; links > max(before, len(g.peers)) {
-		if g.seekReplacement(now); len(g.peers) == 0 && g.relaxed() { // it has something to say, and nobody to hear it
+	if g.needed = links; links > max(before, g.links()) {
+		if g.seekReplacement(now); g.links() == 0 && g.relaxed() { // it has something to say, and nobody to hear it
 			g.lost.all, g.rendezvous.tried = true, nil
 		}
 		g.wake(now)
 	}
-	if len(g.peers) >= links {
+	if g.links() >= links {
 		g.rendezvous.shortSince, g.rendezvous.starved = 0, false
 	}
 }
@@ -103,7 +103,7 @@ func (g *Group) Need(now mono.Time, links int) {
 func (g *Group) tickNeed(now mono.Time) {
 	r := &g.rendezvous
 	switch {
-	case len(g.peers) >= g.needed:
+	case g.links() >= g.needed:
 		r.shortSince, r.starved = 0, false
 	case r.shortSince == 0:
 		r.shortSince, r.starvedAt = now, now.Add(starvedAfter)
@@ -187,14 +187,14 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		count, short = min(count, 1), short-pending
 	}
 	if dialled := g.dialSome(now, v, seniors, count, anchor == nil); short > dialled || short > 0 && r.rosters > 0 {
-		g.dialSome(now, v, others, short, r.starved || g.find(func(p *Peer) bool { return !p.Relayed }) == nil)
+		g.dialSome(now, v, others, short, r.starved || g.find(func(p *Peer) bool { return !p.Relayed && !p.shunned }) == nil)
 	}
 	r.askAt = now.Add(g.node.about(backoff.Doubled(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
 	r.rosters++
 	if r.asks--; g.settled(now) && short <= 0 {
 		r.asks = 0 // another roster would offer no better anchor
 	}
-	if g.settled(now) && len(g.pending) == pending && (r.rosters > relayAfter || len(seniors) == 0 && len(g.peers) > 0) {
+	if g.settled(now) && len(g.pending) == pending && (r.rosters > relayAfter || len(seniors) == 0 && g.links() > 0) {
 		r.askAt, r.asks = g.node.keepAliveAt, 0 // nobody is left to try until somebody wakes
 	}
 }
@@ -218,7 +218,7 @@ func (g *Group) dialSome(now mono.Time, v *visit, contacts []link.Contact, count
 				g.call(c.ID) // this node may be public without knowing it
 			}
 		// An author that is short of links for its receipts tries a member again, since the last dial may just have been lost.
-		case !settled || r.try(now, c.ID, false) || len(g.peers) < g.needed:
+		case !settled || r.try(now, c.ID, false) || g.links() < g.needed:
 			g.dial(now, c, intent{purpose: link.Connect, rounds: helloRounds, cold: true, call: true})
 			dialled++
 		}

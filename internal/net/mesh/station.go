@@ -188,7 +188,7 @@ func (n *Node) keepStations(now mono.Time) {
 		guide := g.rendezvous.guide()
 		// A member with a public neighbour can be found through that, so only its guide must be able to reach it.
 		// Behind a symmetric NAT a mapping that lapses comes back with another port, which costs more than keeping it.
-		alone := n.self.reach != link.Public && g.find(func(p *Peer) bool { return p.Public }) == nil
+		alone := n.self.reach != link.Public && g.find(func(p *Peer) bool { return p.Public && !p.shunned }) == nil
 		for i := range g.rendezvous.visits {
 			v := &g.rendezvous.visits[i]
 			relays := g.find(func(p *Peer) bool { return p.Addr == v.addr }) != nil

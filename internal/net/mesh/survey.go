@@ -39,14 +39,14 @@ func (r *rendezvous) surveys() bool {
 // everywhere, so that the next member's survey finds it.
 func (g *Group) surveyNeeds(v *visit) bool {
 	r := &g.rendezvous
-	return r.surveys() && (v.survey.rosters == 0 || v.survey.named || r.lonely && len(g.peers) == 0)
+	return r.surveys() && (v.survey.rosters == 0 || v.survey.named || r.lonely && g.links() == 0)
 }
 
 // wantsMore reports whether the survey should ask for a roster at askAt. Seniors that sleep will not dial
 // this member when they wake, so it goes on until it has a link to one.
 func (s *survey) wantsMore(g *Group) bool {
 	unlinked := func(id link.MemberID) bool { return g.linkTo(id) == nil }
-	linked := func(id link.MemberID) bool { return !unlinked(id) }
+	linked := func(id link.MemberID) bool { return g.joinedTo(id) != nil }
 	return s.rosters == 0 || s.rosters < surveyAsks && slices.ContainsFunc(s.seniors, unlinked) || s.named && !slices.ContainsFunc(s.seniors, linked)
 }
 

@@ -94,6 +94,7 @@ func (c *Channel) Signer(owner ed25519.PrivateKey) (policy.Signer, ed25519.Priva
 }
 
 func (s *services) Admit(p *mesh.Peer, packets [][]byte) {
+	s.group.Readmit(p)
 	(*listener)(s).Up(s.Now(), p)
 	for _, frames := range packets {
 		(*Channel)(s).receive(election.Route{Peer: p}, frames)
