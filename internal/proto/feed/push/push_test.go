@@ -54,6 +54,7 @@ type conferee struct {
 
 func (*conferee) Seat() (int, bool)                           { return 0, true }
 func (*conferee) Heads() []wire.ID                            { return nil }
+func (*conferee) Index(wire.ID) uint64                        { return 0 }
 func (*conferee) Serves(wire.Key) bool                        { return true }
 func (*conferee) Save([][]byte, bool, func(mono.Time, error)) {}
 func (*conferee) Touch()                                      {}
