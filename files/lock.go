@@ -18,6 +18,9 @@ const lockPoll = 20 * time.Millisecond
 
 // lock waits until no other call on Dir, in any process, uses a name. That is the name of a file in Dir, or an absolute path.
 func (c *Client) lock(ctx context.Context, name string) (unlock func(), err error) {
+	if err := os.MkdirAll(c.dir, 0o700); err != nil { // a phone may empty its caches at any time
+		return nil, err
+	}
 	for {
 		if unlock, err = tryLock(c.lockFile(name)); unlock != nil || err != nil {
 			return unlock, err

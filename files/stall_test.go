@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -140,5 +141,13 @@ func TestAPartialFileOfALongNameFitsAFileSystem(t *testing.T) {
 	partial := new(Client).partialPath(strings.Repeat("議", 85), Ref{})
 	if len(partial) > 255 || !utf8.ValidString(partial) {
 		t.Errorf("the name has %d bytes: %q", len(partial), partial)
+	}
+}
+
+func TestATransferMakesItsFolderAgain(t *testing.T) {
+	s, _ := startStore(t, false, func(http.ResponseWriter, *http.Request) {})
+	c := &Client{dir: filepath.Join(t.TempDir(), "emptied", "cache"), maxSize: 100, store: s}
+	if _, err := c.Put(Context(t), strings.NewReader("photo"), nil); err != nil {
+		t.Error(err)
 	}
 }
