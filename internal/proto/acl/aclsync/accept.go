@@ -1,6 +1,7 @@
 package aclsync
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -14,6 +15,8 @@ const (
 	lapsedWait = 5 * time.Second
 	// maxLapsed bounds the posts that are waited for in that way.
 	maxLapsed = 1 << 16
+	// maxAwaited bounds those that a run stores, so that the next does not wait for them anew. The first to come block the others.
+	maxAwaited = 64
 )
 
 // Accepts asks for the credentials that a bundle needs, and reports whether it may be parked. One that lacks a text for no known reason
@@ -48,6 +51,13 @@ func (e *Exchange) waited(now mono.Time, post wire.PostID) bool {
 	since, waiting := e.lapsed[post]
 	if waiting {
 		return now.Sub(since) >= lapsedWait
+	}
+	if slices.Contains(e.Awaited, post) {
+		return true
+	}
+	if len(e.firstLapsed) < maxAwaited {
+		e.firstLapsed = append(e.firstLapsed, post)
+		e.StoreAwaited(slices.Concat(e.Awaited[max(0, len(e.Awaited)-maxAwaited):], e.firstLapsed))
 	}
 	if e.lapsed == nil || len(e.lapsed) == maxLapsed {
 		e.lapsed = map[wire.PostID]mono.Time{}
