@@ -86,16 +86,4 @@ func (s *Store) Bytes() int64 {
 func (s *Store) PastBytes() int64 { return s.past.LedgerBytes() + s.past.CutBytes() }
 
 // LogBytes returns the part of Bytes that Limits.Bytes is for.
-func (s *Store) LogBytes() int64 { return s.LogBytesFrom(0) }
-
-// LogBytesFrom is LogBytes for the segments since the log first reached a height.
-func (s *Store) LogBytesFrom(height uint64) (total int64) {
-	for i := len(s.segments) - len(s.reaching(height)); i < len(s.segments); i++ {
-		if g := s.segments[i]; i < s.sealed {
-			total += g.Bytes()
-		} else {
-			total += g.Size
-		}
-	}
-	return total
-}
+func (s *Store) LogBytes() int64 { return s.segmentsBytes(0) }

@@ -74,6 +74,9 @@ func (s *Store) AutomaticUnder() uint64 { return s.skipMarkers.AutomaticUnder }
 // BeforeStart returns the IDs that count as delivered since they precede a start from now, in no order.
 func (s *Store) BeforeStart() []wire.ID { return s.skipMarkers.Before() }
 
+// IsBeforeStart reports whether id is one of them.
+func (s *Store) IsBeforeStart(id wire.ID) bool { return s.skipMarkers.IDs[id] == past.BeforeStart }
+
 // MayHaveShed reports whether id may have been given up so long ago that GivenUp no longer knows.
 func (s *Store) MayHaveShed(id wire.ID) bool {
 	return s.skipMarkers.Skipped > uint64(len(s.skipMarkers.IDs)) && id.Height < s.skipMarkers.LateUnder

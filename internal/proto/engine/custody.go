@@ -51,8 +51,8 @@ func (c *Channel) openCustody() {
 	c.syncer.Server = c.node.config.Server
 	c.history = history.New(c.queue, (*historyHost)(c))
 	c.history.Resume(c.settings.Waits)
-	c.watermark = watermark.New(c.store, c.graph, c.held, &c.settings, c.history, func() int64 { l, _ := (*membershipHost)(c).Limits(); return l.Bytes })
-	c.graph.Recalls = c.watermark.Recalls
+	c.watermark = watermark.New(c.store, c.graph, c.held, &c.settings, c.history, c.refillRoom)
+	c.graph.Recalls = c.store.Recalls
 	c.doubts = watermark.NewDoubts(c.queue, (*services)(c), c.store, &c.settings)
 	c.newcomer = c.settings.Joining && c.settings.Invited
 }

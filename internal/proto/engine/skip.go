@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/feed/preview"
+	"kestrel.example/skein/internal/proto/member/watermark"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -26,7 +27,7 @@ func (c *Channel) skip(done func(error)) (stop func()) {
 	}
 	q := &query{fail: done}
 	q.tick = func(now mono.Time) bool {
-		boundary, err := q.Split(now, c.seen.Lacking)
+		boundary, err := q.Split(now, c.namedInSkip)
 		if err == nil && boundary != nil {
 			err = c.checkSkip()
 		}
@@ -55,24 +56,40 @@ func (c *Channel) checkSkip() error {
 	return nil
 }
 
+// namedInSkip returns the lacking IDs that the member would otherwise go on waiting for, so that the keeper says which of them are skipped.
+func (c *Channel) namedInSkip() []wire.ID {
+	ids := slices.Concat(c.composer.Pushed(), c.seen.Lacking())
+	return ids[:min(len(ids), preview.MaxIDs)]
+}
+
+// skipTo stores a skip. That takes a commit even if it gives nothing up, since what was previewed must outlast later skips.
 func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 	lacks := func(id wire.ID) bool {
-		return c.held.Lacks(id) && c.Unconfirmed(id) == nil
+		return c.held.Lacks(id) && c.InOutbox(id) == nil
 	}
-	skipMarkers := boundary.SkipMarkers(c.store.FetchFrom(), lacks, c.wantedPreviews())
-	if err := c.store.ReadFault(); err != nil || len(skipMarkers) == 0 { // what seems to be lacking may be here
+	previewed := c.wantedPreviews()
+	skipMarkers := boundary.SkipMarkers(c.store.FetchFrom(), lacks, previewed)
+	if len(skipMarkers) == 0 {
+		skipMarkers = c.previewedGaps(previewed)
+	}
+	if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
 		done(err)
 		return
 	}
-	floor := skipMarkers[len(skipMarkers)-1].Floor
-	c.logOwnUnder(floor) // those that can enter the log now get no mark
+	c.seen.Spare()
+	if len(skipMarkers) == 0 {
+		c.writer.After(done)
+		return
+	}
+	last := skipMarkers[len(skipMarkers)-1]
+	c.logOwnUnder(last.Floor) // those that can enter the log now get no mark
 	for _, w := range skipMarkers {
 		c.store.AddSkipMarker(w)
 	}
-	c.seen.Spare()
 	c.client.SkippedAhead(c.now())
 	c.writer.After(func(err error) {
-		if err == nil && !slices.ContainsFunc(c.store.Unapplied(), func(w store.SkipMarker) bool { return w.Floor == floor }) {
+		isLast := func(w store.SkipMarker) bool { return w.Reason == last.Reason && w.Floor == last.Floor }
+		if err == nil && !slices.ContainsFunc(c.store.Unapplied(), isLast) {
 			err = errSkipDropped
 		}
 		done(err)
@@ -83,28 +100,35 @@ var errSkipDropped = errors.New("a write to the disk has failed, so nothing was 
 
 // wantedPreviews leaves out the member's own messages, which come from its outbox.
 func (c *Channel) wantedPreviews() []wire.ID {
-	return slices.DeleteFunc(c.seen.Wanted(), func(id wire.ID) bool { return c.Unconfirmed(id) != nil })
+	return slices.DeleteFunc(c.seen.Wanted(), func(id wire.ID) bool { return c.InOutbox(id) != nil })
+}
+
+// previewedGaps returns the skip marker, if one is needed, that has the previewed messages fetched which earlier skips may have left out.
+func (c *Channel) previewedGaps(previewed []wire.ID) []store.SkipMarker {
+	under := c.store.FetchFrom()
+	for _, w := range c.store.Unapplied() {
+		under = max(under, w.SkipUnder)
+	}
+	gaps := slices.DeleteFunc(slices.Clone(previewed), func(id wire.ID) bool { return id.Height >= under || c.store.Reason(id) == store.Previewed })
+	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) == 0 {
+		return nil
+	}
+	// The cuts of those skips need not cover what they follow.
+	return []store.SkipMarker{{Reason: store.Previewed, Gaps: slices.Compact(gaps), LateUnder: gaps[len(gaps)-1].Height}}
 }
 
 // spareFromSkip has the messages of a page fetched that a skip would leave out, if that has yet to take effect.
 // It reports whether there is such a skip, and so whether the page must wait for a commit.
 func (c *Channel) spareFromSkip(page *preview.Reply) bool {
-	var floor uint64
-	for _, w := range c.store.Unapplied() {
-		if w.Reason == store.SkippedAhead {
-			floor = max(floor, w.Floor)
-		}
-	}
-	if floor == 0 {
+	if !slices.ContainsFunc(c.store.Unapplied(), func(w store.SkipMarker) bool { return w.Reason == store.SkippedAhead }) {
 		return false
 	}
 	c.seen.Spare()
-	gaps := slices.DeleteFunc(c.wantedPreviews(), func(id wire.ID) bool {
-		return id.Height >= floor || !slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return e.Message.ID == id })
+	previewed := slices.DeleteFunc(c.wantedPreviews(), func(id wire.ID) bool {
+		return !slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return e.Message.ID == id })
 	})
-	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) > 0 {
-		// The skip's cut need not cover what they follow.
-		c.store.AddSkipMarker(store.SkipMarker{Reason: store.Previewed, Gaps: gaps, LateUnder: gaps[len(gaps)-1].Height})
+	for _, w := range c.previewedGaps(previewed) {
+		c.store.AddSkipMarker(w)
 	}
 	return true
 }
@@ -122,11 +146,39 @@ func (c *Channel) logOwnUnder(height uint64) {
 	}
 }
 
-// resumeSkip is for a start, which may have come between the commit of a skip and that of those messages.
-func (c *Channel) resumeSkip() {
-	if slices.ContainsFunc(c.store.Gaps(), c.store.SkippedOver) {
-		c.logOwnUnder(c.store.SkipState().SkipUnder)
+// ownUnderSkip returns the first of the member's saved messages that logOwnUnder has yet to deal with after a skip, or nil. A start
+// may have come between the commit of the skip and that of those messages, or the second commit may have failed.
+func (c *Channel) ownUnderSkip() *wire.Bundle {
+	for b := range c.outbox.Unlogged {
+		if b.ID.Height >= c.store.SkipState().SkipUnder {
+			break
+		}
+		if !c.holds(b.ID) && slices.ContainsFunc(c.store.Gaps(), c.store.SkippedOver) {
+			return b
+		}
 	}
+	return nil
+}
+
+// resumeSkip logs such messages. After a failed write it first lets the disk rest.
+func (c *Channel) resumeSkip() {
+	if c.ownUnderSkip() == nil {
+		return
+	}
+	if rest := c.diskFailedAt.Add(diskRetry); c.now() < rest {
+		c.planUpkeep(rest.Sub(c.now()))
+		return
+	}
+	c.logOwnUnder(c.store.SkipState().SkipUnder)
+}
+
+// awaitOwnUnderSkip refuses any other bundle until then, since it may answer one of them.
+func (c *Channel) awaitOwnUnderSkip(b *wire.Bundle) error {
+	if first := c.ownUnderSkip(); first == nil || first.ID == b.ID || c.InOutbox(b.ID) != nil && b.ID.Height < first.ID.Height {
+		return nil
+	}
+	c.planUpkeep(diskRetry / 10) // never at once, since the upkeep tries this bundle again
+	return watermark.ErrSkipping
 }
 
 // withRestOfSkip returns the next skip marker, and the one after it if the two are a skip. Nothing may be delivered between those:
@@ -145,6 +197,13 @@ func (c *Channel) skippedAhead(w store.SkipMarker) {
 	}
 	if c.logOwnUnder(w.Floor); c.client != nil {
 		c.client.SkippedAhead(c.now())
+	}
+}
+
+// reviewParked follows a whole skip. What was parked before it still waits for history that is now declined.
+func (c *Channel) reviewParked() {
+	for _, b := range c.watermark.UnparkSkipped() {
+		c.keepOwn(b)
 	}
 }
 

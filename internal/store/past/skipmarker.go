@@ -163,7 +163,7 @@ func (v *skipState) Add(w SkipMarker) (gaps []wire.ID) {
 		if v.IDs[id] == 0 {
 			v.IDs[id], v.Above, gaps = givenUp, max(v.Above, id.Height+1), append(gaps, id)
 			v.setReason(id, w.Reason)
-		} else if w.Reason == Previewed && v.Reason(id) == SkippedAhead {
+		} else if w.Reason == Previewed && (v.Reason(id) == SkippedAhead || v.Reason(id) == Declined) {
 			v.setReason(id, Previewed)
 		}
 	}
@@ -175,7 +175,7 @@ func (v *skipState) Add(w SkipMarker) (gaps []wire.ID) {
 		before := v.Borrowed.Clone()
 		v.SkippedCut = &before
 	}
-	if v.StartCut == nil && v.Start > 0 && w.SkipUnder == 0 && w.borrows() {
+	if v.StartCut == nil && v.Start > 0 && (w.SkipUnder == 0 || w.Reason.OfSkip()) && w.borrows() {
 		before := v.Borrowed.Clone()
 		v.StartCut = &before
 	}

@@ -13,8 +13,8 @@ const MaxShown = 1000
 
 // shownMessages are the previewed messages that a skip must not leave out.
 type shownMessages struct {
-	// order holds the keys of shown, oldest first.
-	shown map[wire.ID]bool
+	// shown holds as much of each message as a cut asks for. Order holds its keys, oldest first.
+	shown map[wire.ID]*wire.Message
 	order []wire.ID
 	// spared is the Spared of the settings, less some that the log has since.
 	spared []wire.ID
@@ -22,11 +22,12 @@ type shownMessages struct {
 
 func (s *Seen) remember(entries []store.Entry) {
 	if s.shown == nil {
-		s.shown = map[wire.ID]bool{}
+		s.shown = map[wire.ID]*wire.Message{}
 	}
 	for _, e := range entries {
-		if id := e.Message.ID; !s.shown[id] {
-			s.shown[id], s.order = true, append(s.order, id)
+		if m := e.Message; !s.Shown(m.ID) {
+			s.shown[m.ID] = &wire.Message{ID: m.ID, Author: m.Author, Nonce: m.Nonce, Format1: m.Format1, Date: m.Date}
+			s.order = append(s.order, m.ID)
 		}
 	}
 	for ; len(s.order) > MaxShown; s.order = s.order[1:] {
@@ -36,7 +37,7 @@ func (s *Seen) remember(entries []store.Entry) {
 
 // dropSpared forgets the spared messages once the log has them all.
 func (s *Seen) dropSpared() {
-	for len(s.spared) > 0 && (s.log.Had(s.spared[0]) || s.spared[0].Height < s.floor()) {
+	for len(s.spared) > 0 && (s.log.Had(s.spared[0]) || s.log.Lookup(s.spared[0]) == store.Forgotten) {
 		if s.spared = s.spared[1:]; len(s.spared) == 0 {
 			s.amend(func(settings *folder.Settings) { settings.Spared = nil })
 		}
@@ -44,24 +45,28 @@ func (s *Seen) dropSpared() {
 }
 
 // Shown reports whether id is among the last MaxShown messages that were previewed.
-func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] }
+func (s *Seen) Shown(id wire.ID) bool { return s.shown[id] != nil }
 
-// Wanted returns, latest first, the previewed messages that the log lacks and a skip must not leave out. That goes for all above what the
-// member has trimmed, and above its start. An earlier skip's height is no bound: it may lie above a side branch that was not skipped.
-func (s *Seen) Wanted() []wire.ID {
-	ids := slices.Clone(s.order)
+// Wanted returns, latest first, the previewed messages that the log lacks and a skip must not leave out. Those are all but the ones
+// that the member has trimmed, or that precede its join from now. No height is a bound, since a new message may be low.
+func (s *Seen) Wanted() (ids []wire.ID) {
+	add := func(m *wire.Message) {
+		if !s.log.Recalls(m) && (!s.settings.FromNow || !s.log.StartCovers(m)) {
+			ids = append(ids, m.ID)
+		}
+	}
+	for _, id := range s.order {
+		add(s.shown[id])
+	}
 	for _, page := range s.storing { // the app gets these before a skip that begins now has ended
 		for _, e := range page.entries {
-			ids = append(ids, e.Message.ID)
+			add(e.Message)
 		}
 	}
 	slices.Reverse(ids)
 	ids = append(ids, slices.DeleteFunc(slices.Clone(s.spared), s.Shown)...)
-	floor := s.floor()
-	return slices.DeleteFunc(ids, func(id wire.ID) bool { return id.Height < floor || s.log.Has(id) })
+	return slices.DeleteFunc(ids, s.log.Has)
 }
-
-func (s *Seen) floor() uint64 { return max(s.log.Watermark(), s.log.SkipState().Start) }
 
 // Spare has the Wanted messages stored with a skip. That may leave some to the newer part, and the member may restart and skip again before it has read so far.
 func (s *Seen) Spare() {

@@ -29,6 +29,8 @@ type Disk struct {
 	// limit is 0 if there is none. Share is each channel's until shareAt.
 	limit, share int64
 	shareAt      mono.Time
+	// used is what all channels took at the last Divide.
+	used int64
 	// stored is true if the disk is known to have that limit.
 	stored bool
 	// Only tasks touch left, and leftBytes is its sum after the last of them.
@@ -72,7 +74,14 @@ func (d *Disk) Due(now mono.Time) bool { return d.limit != 0 && now >= d.shareAt
 func (d *Disk) Divide(now mono.Time, sizes []int64) {
 	rest := d.limit - min(d.leftBytes, d.limit/leftShare)
 	d.share, d.shareAt = folder.FairShare(rest, sizes), now.Add(ShareEvery)
+	d.used = d.limit - rest
+	for _, size := range sizes {
+		d.used += size
+	}
 }
+
+// HalfFree reports whether the channels took at most half of the budget at the last Divide.
+func (d *Disk) HalfFree() bool { return d.used <= d.limit/2 }
 
 // Share returns what one channel may take, as of the last Divide.
 func (d *Disk) Share() int64 { return d.share }

@@ -7,10 +7,11 @@ import (
 )
 
 // TakeRemnants delivers again the whole bundles of the files that were set aside, as far as their cites are in the log.
+// Skipped history may have been logged without its cites, so it does not wait for them now.
 func (m *Mender) TakeRemnants() {
 	taken := 0
 	stalled, more, err := m.Store.Refill(func(b *wire.Bundle) bool {
-		if !m.Held.Holds(b.ID) && !slices.ContainsFunc(b.Cites, m.Held.Lacks) {
+		if !m.Held.Holds(b.ID) && (m.Store.InSkipped(b) || !slices.ContainsFunc(b.Cites, m.Held.Lacks)) {
 			m.Member.KeepOwn(b)
 			taken++
 		}

@@ -16,8 +16,8 @@ import (
 //
 // A refill is the member's own affair. It takes only what its log is proven to follow, and none of that becomes a head or is relayed.
 
-// A stretch ends stretchDepth cites under its gap, or once stretchBytes are parked. A Sync may wait for it.
-const stretchDepth, stretchBytes = 7, 64 << 10
+// A stretch ends stretchDepth cites under its gap, or once stretchLimit is parked. A Sync may wait for it.
+const stretchDepth = 7
 
 // refillEcho is for how long after a refill's last arrival further answers to its requests may come.
 const refillEcho = 3 * time.Second
@@ -80,14 +80,6 @@ func (h *Watermark) besideRefill(now mono.Time, a *fetch.Arrival) bool {
 	return a.Asked && now < h.refillsUntil && h.unneeded(a.Bundle) && slices.ContainsFunc(a.Bundle.Contents.Messages, h.held.Holds)
 }
 
-// overflows reports whether b has come for a refill whose room has run out since the member asked. It stays a gap, or becomes one.
-func (h *Watermark) overflows(b *wire.Bundle) bool {
-	if h.store.GivenUp(b.ID) {
-		return !h.keeps() && h.Wants(b.ID) == Unwanted
-	}
-	return h.regrets(b.ID.Height) && h.comesInStretches(b) && h.precedesLog(b.ID) && !h.hasRoom(b.ID.Height) && !h.store.Has(b.ID)
-}
-
 // ancestorsIn returns b if the log follows it. Of other skipped history that is not needed whole, it returns the lacking
 // messages that the log follows.
 func (h *Watermark) ancestorsIn(b *wire.Bundle) (parts []*wire.Bundle) {
@@ -105,13 +97,8 @@ func (h *Watermark) ancestorsIn(b *wire.Bundle) (parts []*wire.Bundle) {
 	return parts
 }
 
-// choseToSkip reports whether b precedes a join from now.
-func (h *Watermark) choseToSkip(b *wire.Bundle) bool {
-	return h.settings.FromNow && h.store.PrecedesStart(b)
-}
-
 // RateLimitsRefills reports whether the member is no keeper, and has a byte limit.
-func (h *Watermark) RateLimitsRefills() bool { return !h.keeps() && h.sureRoom() > 0 }
+func (h *Watermark) RateLimitsRefills() bool { return !h.keeps() && h.room() > 0 }
 
 // rateLimited reports whether a byte limit bounds what the member gets back of that height. That holds from the moment that it
 // gives the history up, and even if no cut covers that, as when the neighbour that was asked for one has stalled.
@@ -130,16 +117,7 @@ func (h *Watermark) skips(b *wire.Bundle) bool {
 		return false
 	}
 	depth, found := h.depth(b.ID)
-	return !found || depth >= stretchDepth || h.graph.Bytes() >= stretchBytes || !h.regrets(b.ID.Height) || !h.hasRoom(b.ID.Height) || h.choseToSkip(b)
-}
-
-// nextGaps returns the cites that b would be logged without, if they are wanted. They become gaps even if there is no room
-// for them, since a later refill stops at b.
-func (h *Watermark) nextGaps(b *wire.Bundle) []wire.ID {
-	if h.choseToSkip(b) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(b.Cites), func(id wire.ID) bool { return !h.regrets(id.Height) || h.held.Satisfied(id) })
+	return !found || depth >= stretchDepth || int64(h.graph.Bytes()) >= h.stretchLimit() || !h.regrets(b.ID.Height) || !h.hasRoom(b.ID.Height) || h.choseToSkip(b)
 }
 
 // endsLimitedStretch reports whether b is part of a refill under a byte limit, and each cite that it lacks would become a gap.
@@ -147,7 +125,7 @@ func (h *Watermark) nextGaps(b *wire.Bundle) []wire.ID {
 // messages, which are logged at once whatever the room, and would push newer messages out.
 func (h *Watermark) endsLimitedStretch(b *wire.Bundle) bool {
 	unlisted := func(id wire.ID) bool { return !h.regrets(id.Height) && !h.held.Satisfied(id) }
-	return h.sureRoom() > 0 && h.precedesLog(b.ID) && !h.choseToSkip(b) && !slices.ContainsFunc(b.Cites, unlisted)
+	return h.room() > 0 && h.precedesLog(b.ID) && !h.choseToSkip(b) && !slices.ContainsFunc(b.Cites, unlisted)
 }
 
 // EndsStretch reports whether id is skipped history for which a gap waits. If it does not come at once, it is the next gap.

@@ -39,11 +39,13 @@ func (h *Watermark) Wants(id wire.ID) Want {
 		return NoGap
 	case h.expiredAtSiblings(id):
 		return Unwanted
+	case h.store.Reason(id) == store.Previewed && (verdict == store.Absent || slices.Contains(h.settings.Spared, id)):
+		return AsMessage
 	case verdict == store.Unsure: // The member no longer remembers IDs this old, so it may have received this one since.
 		return IfOffered
-	case h.outsideSkippedHistory(id) || h.store.Reason(id) == store.Previewed:
+	case h.outsideSkippedHistory(id):
 		return AsMessage
-	case h.keeps() || h.store.Reason(id) == store.Declined || h.store.Reason(id) == store.SkippedAhead:
+	case h.keeps() || h.Standing(id) == Declined:
 		return IfOffered
 	case h.hasRoom(id.Height):
 		return AsHistory
@@ -84,23 +86,4 @@ func (h *Watermark) outsideSkippedHistory(id wire.ID) bool {
 // would bring all the expired history under it back.
 func (h *Watermark) expiredAtSiblings(id wire.ID) bool {
 	return h.keeps() && h.settings.RetainAge > 0 && id.Height < h.store.Floor() && id.Height < h.store.SkipState().Start && !h.store.Unspread(id)
-}
-
-// hasRoom reports whether history of that height fits. It is logged last, so a limit must not trim newer messages for it.
-func (h *Watermark) hasRoom(height uint64) bool {
-	room := h.sureRoom()
-	return room == 0 || h.store.LogBytesFrom(height)+2*stretchBytes <= room/2
-}
-
-// NoteRoom reports whether the member's byte limit has been raised or lifted since the last call. It may then want further gaps.
-func (h *Watermark) NoteRoom() (grew bool) {
-	before := h.lastRoom
-	h.lastRoom = h.sureRoom()
-	return before != 0 && (h.lastRoom == 0 || h.lastRoom > before)
-}
-
-// regrets reports whether skipped history of that height may lie under a gap that the node gave up by itself. Such history
-// has no gap of its own yet, so it takes the reason of the gap above it.
-func (h *Watermark) regrets(height uint64) bool {
-	return !h.keeps() && h.store.Watermark() <= height && height < h.store.AutomaticUnder()
 }

@@ -42,8 +42,8 @@ type Watermark struct {
 	held       *holdings.Holdings
 	settings   *folder.Settings
 	neighbours Neighbours
-	sureRoom   func() int64
-	// lastRoom is what sureRoom returned to NoteRoom.
+	room       func() int64
+	// lastRoom is what room returned to NoteRoom.
 	lastRoom int64
 
 	// refetched holds the latest trimmed bundles that were fetched again to be recognised.
@@ -55,9 +55,9 @@ type Watermark struct {
 	refillsUntil mono.Time
 }
 
-// New returns the watermark of a store. SureRoom returns how large the log is sure to be let grow, or 0 for any size.
-func New(s *store.Store, graph *causal.Graph, held *holdings.Holdings, settings *folder.Settings, neighbours Neighbours, sureRoom func() int64) *Watermark {
-	return &Watermark{store: s, graph: graph, held: held, settings: settings, neighbours: neighbours, sureRoom: sureRoom}
+// New returns the watermark of a store. Room returns how large the log may grow, or 0 for any size.
+func New(s *store.Store, graph *causal.Graph, held *holdings.Holdings, settings *folder.Settings, neighbours Neighbours, room func() int64) *Watermark {
+	return &Watermark{store: s, graph: graph, held: held, settings: settings, neighbours: neighbours, room: room}
 }
 
 // Append logs b, or counts it as delivered if it was trimmed here. Whatever that may leave undelivered is
@@ -84,7 +84,7 @@ func (h *Watermark) Append(b *wire.Bundle) (recognised bool, err error) {
 	if h.store.SkipsAncestors(b) || uncovered && b.ID.Height > h.store.SkipState().LateUnder {
 		w.LateUnder = max(w.LateUnder, b.ID.Height)
 	}
-	next := h.nextGaps(b)
+	next := h.owedCites(b)
 	if h.precedesLog(b.ID) {
 		w.Cited = next
 	}
@@ -126,7 +126,8 @@ func (h *Watermark) skipFirst(w store.SkipMarker) error {
 // IgnoresCites reports whether b is part of history that the member does not wait for.
 //
 // A copy of a folder forks its chain, and the borrowed cut then also covers lone messages that are no part of its history. Their
-// ancestors may be new. So a lone message's cites are followed, unless the cut names it exactly or its author's run has grown long.
+// ancestors may be new. So the cites of a lone message that something waits for are followed, unless the cut names it exactly or
+// its author's run has grown long.
 // If it is only here because another author cites it, that must be a new message, and the cites worth following.
 func (h *Watermark) IgnoresCites(b *wire.Bundle) bool {
 	if !h.skips(b) {
@@ -136,6 +137,12 @@ func (h *Watermark) IgnoresCites(b *wire.Bundle) bool {
 		return true
 	}
 	if !b.Solo() || h.store.Old(b) || h.store.SkipState().Cut.Names(&b.Messages[0]) || h.endsLimitedStretch(b) {
+		return true
+	}
+	if !h.graph.Awaits(b.ID) && !h.choseToSkip(b) && h.Wants(b.ID) != AsMessage { // it is the head of a member that has fallen behind
+		return true
+	}
+	if h.room() > 0 && int64(h.graph.Bytes()) >= h.stretchLimit() && h.choseToSkip(b) { // the run would push newer messages out
 		return true
 	}
 	for id, run := b.ID, 0; h.graph.Awaits(id); run++ {
@@ -154,11 +161,6 @@ func (h *Watermark) IgnoresCites(b *wire.Bundle) bool {
 func (h *Watermark) worthFollowing(b *wire.Bundle) bool {
 	gone := func(id wire.ID) bool { return !h.held.Satisfied(id) && !h.neighbours.NeighbourKeeps(id.Height) }
 	return b.Messages[0].Date == 0 && !slices.ContainsFunc(b.Cites, gone)
-}
-
-// Recalls reports whether the member's own cut covers m.
-func (h *Watermark) Recalls(m *wire.Message) bool {
-	return m.ID.Height < h.store.Watermark() && h.store.Old(m.Alone())
 }
 
 // KeepRefetched keeps a trimmed bundle for a while. Something new cites it, so every neighbour with as short a memory
