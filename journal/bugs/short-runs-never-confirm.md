@@ -1,8 +1,8 @@
-# An app that ran for 8 s at a time never got a confirmation
+# Runs of a second never added up to a confirmation
 
-- **Found by** a model acting as tester, on real nodes at a80de10.
-- **How it showed.** One of three members was off. A message was still *saved* after ten runs, although the always-on member had had it since the first.
-- **Cause.** The 10 s of waiting for further receipts added up over sleeps, but each start began again.
-- **Fix.** The settings hold the wait of the oldest run of messages. It is stored once a second, and only for messages that have already outlived a run.
-- **Not chosen.** To store it at a clean stop does nothing for an app that is killed. To store it for every message would cost up to ten syncs a message in any channel with a sleeper. The price of our rule is that the first run does not count.
-- **Tests.** `TestWaitForReceiptsAddsUpOverRuns`, seen to fail before; `TestWaitOfARunsOwnMessagesIsNotStored`; case `short_wakes/short_runs_confirm`.
+- **Found by** a model acting as tester, at 0fe3b940.
+- **How it showed** (real). One of three members was off. An app ran for 1 s at a time, with no call of `Sleep`. Its message was still `saved` after 45 runs, though it met the holder in each.
+- **Cause.** The wait for further receipts was stored only in whole seconds from a run's first receipt, or at a `Sleep`.
+- **Fix.** It is also stored after 125, 250 and 500 ms, so a run keeps at least half of its part, however it ends.
+- **Tests.** `TestRunsThatAreKilledWithinASecondAddUpToAConfirmation` fails without the fix. `short_wakes/one_second_runs_confirm` passes (real).
+- **Cost.** Three more writes of the settings in each run in which a message of an earlier run waits with too few receipts. `TestWaitForReceiptsAddsUpOverRuns` allows those.

@@ -10,8 +10,9 @@ import (
 	"kestrel.example/skein/internal/net/mesh"
 )
 
-// heldStep is how much longer messages have waited each time that their wait is stored.
-const heldStep = time.Second
+// Each time that the wait of messages is stored, they have waited longer by as much as the present stay has added, within these
+// bounds. So a short run that is killed keeps half of its part or more, and a long one writes little.
+const firstHeldStep, heldStep = 125 * time.Millisecond, time.Second
 
 // Resume takes the wait that an earlier run stored. It comes before Restore.
 func (o *Outbox) Resume(held folder.Held) { o.held = held }
@@ -46,12 +47,27 @@ func (o *Outbox) noteHeld(now mono.Time) *folder.Held {
 	if stored >= patience {
 		return nil
 	}
-	if early := stored + heldStep - held.For; early > 0 {
+	step := min(max(stored-last.heldFor, firstHeldStep), heldStep)
+	if early := stored + step - held.For; early > 0 {
 		o.due = min(o.due, now.Add(early))
 		return nil
 	}
-	o.held, o.due = held, min(o.due, now.Add(heldStep))
+	o.held, o.due = held, min(o.due, now.Add(step))
 	return &held
+}
+
+// Thawed says that the process has been frozen since the last Tick, or for some of that time. Nobody was asked or dialled in it.
+func (o *Outbox) Thawed(now mono.Time) {
+	if o.messages == 0 {
+		return
+	}
+	pause := now.Sub(o.neededAt)
+	for e := range o.awaiting {
+		if e.heldSince != 0 {
+			e.heldSince = min(e.heldSince.Add(pause), now)
+		}
+	}
+	o.dialledSince, o.neededSince, o.neededAt = min(o.dialledSince.Add(pause), now), min(o.neededSince.Add(pause), now), now
 }
 
 // Time spent asking in vain is counted at most every countEvery. A pause of over longestCount may have been a freeze.
@@ -86,7 +102,7 @@ func (e *entry) waited(now mono.Time) time.Duration {
 	return min(now.Sub(e.heldSince), patience)
 }
 
-// EndStay precedes a sleep, in which the process may be ended. A stay may have added less than heldStep to the wait, so amend stores it now.
+// EndStay precedes a sleep, in which the process may be ended. A stay may have added less than a step to the wait, so amend stores it now.
 // It takes the wait of the oldest message that can be confirmed, since the neighbours may refuse earlier ones for good.
 func (o *Outbox) EndStay(now mono.Time, peers []*mesh.Peer, keepersRefuse bool, amend func(change func(*folder.Settings))) {
 	if keepersRefuse {

@@ -65,7 +65,7 @@ func TestWaitForReceiptsAddsUpOverRuns(t *testing.T) {
 	s.say(1)
 	s.heldBy(3 * time.Second)
 	s.expect("all but the new one have waited long enough", s.sent[:100]...)
-	if len(s.stored) > 11 {
+	if len(s.stored) > 11+4*3 { // once a second, and three times more in the first half second of each run
 		t.Errorf("the wait was stored %d times", len(s.stored))
 	}
 }
