@@ -16,8 +16,10 @@ const (
 	Ceilings Features = 1 << 4
 	// Sweeps is for a node that passes on and answers a question to all connected members.
 	Sweeps Features = 1 << 5
+	// Appeals is for a node that carries a recovery's question to members that wake later, and answers such a question.
+	Appeals Features = 1 << 6
 	// Known holds all the features of this build.
-	Known = DatedCuts | OwedGaps | Ceilings | Sweeps
+	Known = DatedCuts | OwedGaps | Ceilings | Sweeps | Appeals
 )
 
 // Dialect is what a node can speak, or what both ends of a link can.

@@ -33,6 +33,7 @@ func (l *listener) Up(_ mono.Time, peer *mesh.Peer) {
 	}
 	c.election.Up(now, peer)
 	c.moves.Tell(c.now())
+	c.appeals.Up(now)
 	c.tellFleet()
 	c.spreader.Up(now, peer)
 	c.queue.Up(now)
@@ -58,6 +59,7 @@ func (l *listener) Down(_ mono.Time, peer *mesh.Peer) {
 	c.history.Down(now, peer)
 	c.election.Down(now, peer)
 	c.moves.Down(peer)
+	c.appeals.Down(peer)
 	c.announcer.Down(peer)
 	c.spreader.Down(now, peer)
 	c.neighboursChanged()
@@ -102,6 +104,9 @@ func (c *Channel) receive(from election.Route, frames []byte) {
 				c.receiveFleet(from, kind, body)
 				c.nudges.Receive(c.now(), peer, kind, c.client)
 				c.history.ReceiveSized(c.now(), kind, peer, body)
+				if peer != nil && !from.Along {
+					c.appeals.Receive(c.now(), kind, peer, body)
+				}
 				c.node.addition().Frame(from, kind, body)
 			}
 			continue

@@ -8,7 +8,6 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store/disk/memdisk"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // backUp returns a copy of the member's disk. A marked one is known for a backup.
@@ -142,18 +141,54 @@ func TestARecoveryWaitsForADeadKeeperUntilItIsBack(t *testing.T) {
 	w.within(time.Minute, "the recovery", func() bool { return ann.Recovering() == "" && ann.Had(last) })
 }
 
-func TestWithNoKeepersARecoveryNeedsTwoPhonesAwakeTogether(t *testing.T) {
+func TestAnAlwaysOnMemberCarriesARecoverysQuestionAndItsAnswer(t *testing.T) {
+	t.Parallel()
+	warmAndCold(t, func(t *testing.T, w *world, cold bool) {
+		server := w.join(1)
+		ann, bob := fleetClientOf(server, engine.Settings{}), fleetClientOf(server, engine.Settings{})
+		ann.send("one")
+		w.run(20 * time.Second)
+		w.sleep(ann, bob)
+		ann.restore(ann.backUp(true))
+		ann.stay()
+		if turns := turnsToRecover(10, cold, &ann, &bob); turns > 2 {
+			t.Errorf("after %d turns: %+v", turns, ann.Settings().Recovery)
+		}
+	})
+}
+
+// Only Bob has Ann's last message, and only Bob knows of Cay.
+func TestATestimonyThroughAMemberCountsOnlyOnceItsHeadsHaveCome(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	server := w.join(1)
 	ann, bob := fleetClientOf(server, engine.Settings{}), fleetClientOf(server, engine.Settings{})
 	ann.send("one")
 	w.run(20 * time.Second)
+	backup := ann.backUp(true)
+	server.phone.cutOff = true
+	cay := fleetClientOf(bob, engine.Settings{})
+	w.run(10 * time.Second)
+	w.sleep(cay)
+	last := ann.send(strings.Repeat("only Bob gets this", 100))
+	w.within(5*time.Second, "its arrival", func() bool { return bob.Had(last) })
 	w.sleep(ann, bob)
-	ann.restore(ann.backUp(true))
+	server.phone.cutOff = false
+	ann.restore(backup)
 	ann.stay()
-	unmet.Bound(t, turnsToRecover(10, false, &ann, &bob) < 10, "a member that is always on does not pass Bob's answer on to Ann")
-	ann.wakeUp(false)
-	bob.wakeUp(false)
-	w.within(10*time.Second, "the recovery", func() bool { return ann.Recovering() == "" })
+	w.hold = func(p packet) bool { return p.from == bob.phone.addr && len(p.data) > 600 }
+	answered := len(ann.Settings().Recovery.Compared)
+	if turnsToRecover(3, false, &ann, &bob); len(ann.Settings().Recovery.Compared) > answered {
+		t.Fatalf("Bob's answer counts, and Ann has her message: %v", ann.Had(last))
+	}
+	w.hold = nil
+	if turnsToRecover(5, false, &ann, &bob) < 5 || !ann.Had(last) {
+		t.Fatalf("Ann has not waited for Cay, or lacks her message: %+v", ann.Settings().Recovery)
+	}
+	bob.wakeUp(false) // Cay finds the server through him
+	cay.stay()
+	w.sleep(bob)
+	if turnsToRecover(5, false, &ann, &cay) == 5 {
+		t.Errorf("Ann still waits: %+v", ann.Settings().Recovery)
+	}
 }

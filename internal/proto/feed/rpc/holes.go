@@ -71,7 +71,7 @@ func readKnownHoles(look *wire.Reader) uint64 {
 // look returns the fields of a look's answer.
 func (d *Handler) look(now mono.Time, request *wire.Reader) []byte {
 	known, s := readKnownHoles(request), d.backend.Summons()
-	s.Loans, s.Appeals = d.noticeOfLoans(now), d.appeals.stand(now)
+	s.Loans, s.Appeals = d.noticeOfLoans(now), d.appeals.Stand(now)
 	summons, news := s.append(nil), d.holes().news(known)
 	if summons == nil && news != nil {
 		summons = wire.AppendIDs([]byte{0}, nil) // no flags, and no holders

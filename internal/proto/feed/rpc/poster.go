@@ -98,7 +98,7 @@ func (p *Poster) served(now mono.Time, request session.Request) {
 // looksAreAlike reports whether all clients get the same answer. They do not while the handler names its holes to those that
 // do not know them yet, or asks a few of them for loans. Appeals are left to the handler as well, since they run out.
 func (d *Handler) looksAreAlike(now mono.Time) bool {
-	return len(d.holes()) == 0 && !d.seeksLoans() && !d.appeals.stand(now)
+	return len(d.holes()) == 0 && !d.seeksLoans() && !d.appeals.Stand(now)
 }
 
 // Audit is for tests. It returns an error if the board would give a key an answer that the handler would not.

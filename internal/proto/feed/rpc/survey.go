@@ -11,6 +11,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/shared/appeal"
 )
 
 // A recovery waits to hear from each member what it holds and whom it knows, and the two may never be awake together. So it leaves an
@@ -18,17 +19,10 @@ import (
 //
 //	request    its mark | the members that it awaits | its ID | its testimonies
 //	answer     the appeals that await it, each a key and a mark | the testimonies for its own
-//	testimony  an appeal's key and mark | a member list | heads
 const kindSurvey kind = 31
 
-const (
-	// appealLife is how long a keeper remembers one, and maxAppeals how many for a channel.
-	appealLife, maxAppeals = 24 * time.Hour, 8
-	// appealEvery is how often a recovery that stays awake comes for testimonies.
-	appealEvery = 10 * time.Second
-	// maxTestified bounds the heads in one. A member that has more answers only on a link.
-	maxTestified = 32
-)
+// appealEvery is how often a recovery that stays awake comes for testimonies.
+const appealEvery = 10 * time.Second
 
 // Recovery is the part of a recovery.Machine that waits for members.
 type Recovery interface {
@@ -38,55 +32,24 @@ type Recovery interface {
 	Testified(by link.MemberID, heads []wire.ID)
 }
 
-// MemberSource is the part of a membership.Tracker that says who is in the channel.
-type MemberSource interface {
-	Testimony() frame.MemberList
-	TakeTestimony(now mono.Time, f *frame.MemberList)
-}
-
 // Parked is the part of a holdings.Holdings that knows what is held outside the log.
 type Parked interface {
 	LastParked(author wire.Key) []wire.ID
 }
 
-// appellant stands for one recovery.
-type appellant struct {
-	key  wire.Key
-	mark wire.FolderMark
-}
-
-func (a appellant) append(b []byte) []byte { return append(append(b, a.key[:]...), a.mark[:]...) }
-
-func readAppellant(r *wire.Reader) (a appellant) {
-	r.Fill(a.key[:])
-	r.Fill(a.mark[:])
-	return a
-}
-
-type testimony struct {
-	to         appellant
-	memberList frame.MemberList
-	heads      []wire.ID
-}
-
-func (t testimony) by() link.MemberID { return t.memberList.Sender.ID }
-
-func appendTestimonies(b []byte, all []testimony) []byte {
+func appendTestimonies(b []byte, all []frame.Testimony) []byte {
 	b = binary.AppendUvarint(b, uint64(len(all)))
 	for _, t := range all {
-		b = wire.AppendIDs(t.memberList.Append(t.to.append(b)), t.heads)
+		b = t.Append(b)
 	}
 	return b
 }
 
-func readTestimonies(r *wire.Reader) (all []testimony) {
+func readTestimonies(r *wire.Reader) (all []frame.Testimony) {
 	for range r.Count(frame.MaxNames) {
-		t := testimony{to: readAppellant(r)}
-		r.Byte()
-		if t.memberList, t.heads = frame.ReadMemberList(r), r.IDs(nil, maxTestified); t.memberList.Sender.Tenure != frame.Staying { // a departure takes a link
-			continue
+		if t, ok := frame.ReadTestimony(r); ok {
+			all = append(all, t)
 		}
-		all = append(all, t)
 	}
 	return all
 }
@@ -96,11 +59,11 @@ type surveying struct {
 	surveyCalls [fleet.Seats]*session.Call
 	// noticed is true for a keeper that has appeals, and appellants holds those of them that await this member.
 	noticed    [fleet.Seats]bool
-	appellants [fleet.Seats][]appellant
+	appellants [fleet.Seats][]frame.Appellant
 	// appealed holds the members that its own appeal has last named there, at appealedAt.
 	appealed   [fleet.Seats][]link.MemberID
 	appealedAt [fleet.Seats]mono.Time
-	testified  [fleet.Seats][]testimony
+	testified  [fleet.Seats][]frame.Testimony
 }
 
 func (v *Client) stopSurveying() {
@@ -114,7 +77,7 @@ func (v *Client) stopSurveying() {
 func (v *Client) surveys(seat int) bool { return v.surveyCalls[seat] != nil && !v.failing(seat) }
 
 // Survey makes the member's appeal, and answers those of others. It precedes each Tick.
-func (v *Client) Survey(now mono.Time, recovery Recovery, memberList MemberSource, parked Parked) {
+func (v *Client) Survey(now mono.Time, recovery Recovery, memberList appeal.MemberSource, parked Parked) {
 	if !v.awake {
 		return
 	}
@@ -122,8 +85,8 @@ func (v *Client) Survey(now mono.Time, recovery Recovery, memberList MemberSourc
 	awaited = awaited[:min(len(awaited), frame.MaxNames)]
 	for seat, appealed := range v.appealed {
 		for _, t := range v.testified[seat] {
-			if t.to.mark == mark {
-				recovery.Testified(t.by(), t.heads)
+			if t.To.Mark == mark {
+				recovery.Testified(t.By(), t.Heads)
 			}
 		}
 		if len(awaited) == 0 && v.surveyCalls[seat] != nil && v.failing(seat) {
@@ -135,36 +98,36 @@ func (v *Client) Survey(now mono.Time, recovery Recovery, memberList MemberSourc
 			slices.ContainsFunc(awaited, func(id link.MemberID) bool { return !slices.Contains(appealed, id) })
 		if v.surveyCalls[seat] == nil && (renews || v.noticed[seat] || len(v.appellants[seat]) > 0) {
 			v.appealed[seat], v.appealedAt[seat] = awaited, now
-			v.askSurvey(now, seat, memberList, v.testify(appendMembers(mark[:], awaited), v.appellants[seat], memberList.Testimony(), parked))
+			v.askSurvey(now, seat, memberList, v.testify(frame.Appeal{Mark: mark, Awaited: awaited}.Append(nil), v.appellants[seat], memberList.Testimony(), parked))
 		}
 	}
 }
 
 // testify appends the member's ID and its testimonies.
-func (v *Client) testify(b []byte, appellants []appellant, memberList frame.MemberList, parked Parked) []byte {
-	var all []testimony
+func (v *Client) testify(b []byte, appellants []frame.Appellant, memberList frame.MemberList, parked Parked) []byte {
+	var all []frame.Testimony
 	for _, a := range appellants {
-		if heads := highest(v.member.Heads(), parked.LastParked(a.key)); len(heads) <= maxTestified {
-			all = append(all, testimony{a, memberList, heads})
+		if heads := highest(v.member.Heads(), parked.LastParked(a.Key)); len(heads) <= frame.MaxTestified {
+			all = append(all, frame.Testimony{To: a, MemberList: memberList, Heads: heads})
 		}
 	}
 	return appendTestimonies(binary.BigEndian.AppendUint64(b, uint64(memberList.Sender.ID)), all)
 }
 
-func (v *Client) askSurvey(now mono.Time, seat int, memberList MemberSource, fields []byte) {
+func (v *Client) askSurvey(now mono.Time, seat int, memberList appeal.MemberSource, fields []byte) {
 	testifies := len(v.appellants[seat]) > 0
 	v.noticed[seat], v.appellants[seat] = false, nil
 	v.surveyCalls[seat] = v.ask(now, seat, kindSurvey, fields, func(now mono.Time, s standing, rest *wire.Reader) {
-		var appellants []appellant
-		for range rest.Count(maxAppeals) {
-			appellants = append(appellants, readAppellant(rest))
+		var appellants []frame.Appellant
+		for range rest.Count(appeal.Max) {
+			appellants = append(appellants, frame.ReadAppellant(rest))
 		}
 		testified := readTestimonies(rest)
 		if v.surveyCalls[seat] = nil; s.refusal != 0 || rest.Err() != nil {
 			return
 		}
 		for _, t := range testified {
-			memberList.TakeTestimony(now, &t.memberList)
+			memberList.TakeTestimony(now, &t.MemberList)
 		}
 		if v.testified[seat] = testified; !testifies {
 			v.appellants[seat] = appellants
@@ -181,55 +144,24 @@ func (v *Client) tickSurvey() {
 	}
 }
 
-// appeals holds a handler's, oldest first.
-type appeals []*appeal
-
-type appeal struct {
-	appellant
-	at      mono.Time
-	awaited []link.MemberID
-	// testified holds the latest word of each of those.
-	testified []testimony
-}
-
-// stand drops those that have expired, and reports whether any are left.
-func (a *appeals) stand(now mono.Time) bool {
-	*a = slices.DeleteFunc(*a, func(old *appeal) bool { return now.Sub(old.at) >= appealLife })
-	return len(*a) > 0
-}
-
-// renew puts one in the place of its earlier form. If it awaits nobody, that ends it.
-func (a *appeals) renew(next *appeal) {
-	if at := slices.IndexFunc(*a, func(old *appeal) bool { return old.appellant == next.appellant }); at >= 0 {
-		next.testified = slices.DeleteFunc((*a)[at].testified, func(t testimony) bool { return !slices.Contains(next.awaited, t.by()) })
-		*a = slices.Delete(*a, at, at+1)
-	}
-	if len(next.awaited) > 0 {
-		*a = append(slices.Delete(*a, 0, max(0, len(*a)+1-maxAppeals)), next)
-	}
-}
+// appeals holds a handler's.
+type appeals = appeal.Board
 
 // survey answers that call.
 func (d *Handler) survey(now mono.Time, request session.Request, r *wire.Reader) fleet.Refusal {
-	own := &appeal{appellant: appellant{key: request.From()}, at: now}
-	r.Fill(own.mark[:])
-	own.awaited = readMembers(r)
-	self, given := link.MemberID(r.Uint64()), readTestimonies(r)
+	own, self, given := frame.ReadAppeal(r), link.MemberID(r.Uint64()), readTestimonies(r)
 	if r.Err() != nil {
 		return fleet.NotUnderstood
 	}
-	d.appeals.renew(own)
-	answer := []byte{0}
-	for _, a := range d.appeals {
-		if !slices.Contains(a.awaited, self) {
-			continue
-		}
-		if at := slices.IndexFunc(given, func(t testimony) bool { return t.to == a.appellant && t.by() == self }); at >= 0 {
-			a.testified = append(slices.DeleteFunc(a.testified, func(t testimony) bool { return t.by() == self }), given[at])
-		}
-		answer[0]++
-		answer = a.append(answer)
+	for _, t := range given {
+		d.appeals.Take(self, t)
 	}
-	d.answer(request, appendTestimonies(answer, own.testified))
+	testified := d.appeals.Renew(now, request.From(), own)
+	awaiting := d.appeals.Awaiting(self)
+	answer := []byte{byte(len(awaiting))}
+	for _, a := range awaiting {
+		answer = a.Append(answer)
+	}
+	d.answer(request, appendTestimonies(answer, testified))
 	return 0
 }

@@ -81,7 +81,7 @@ func (v *Client) AskWhoIsTold(now mono.Time, memberList MemberList, members []li
 		v.tickBy(v.toldUntil)
 	}
 	v.toldAbout, v.toldAt = members, max(now, 1)
-	request := appendMembers(nil, members)
+	request := frame.AppendMembers(nil, members)
 	if registers {
 		request = self.append(request)
 	}
@@ -89,7 +89,7 @@ func (v *Client) AskWhoIsTold(now mono.Time, memberList MemberList, members []li
 	for seat, call := range v.toldCalls {
 		v.Sessions.Cancel(call)
 		v.toldCalls[seat] = v.call(now, seat, kindTold, request, func(now mono.Time, s standing, rest *wire.Reader) {
-			told := readMembers(rest)
+			told := frame.ReadMembers(rest)
 			if s.refusal != 0 || rest.Err() != nil {
 				return
 			}
@@ -110,7 +110,7 @@ func (v *Client) AskWhoIsTold(now mono.Time, memberList MemberList, members []li
 
 // answerWhoIsTold is the keeper's end of AskWhoIsTold.
 func (d *Handler) answerWhoIsTold(request session.Request, r *wire.Reader) {
-	members := readMembers(r)
+	members := frame.ReadMembers(r)
 	registers := r.Len() > 0
 	var caller Registration
 	if registers {
@@ -119,7 +119,7 @@ func (d *Handler) answerWhoIsTold(request session.Request, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	answer := appendMembers(nil, d.backend.WithFleet(members))
+	answer := frame.AppendMembers(nil, d.backend.WithFleet(members))
 	if registers {
 		d.backend.Register(request.From(), caller)
 		answer = append(answer, 1)
@@ -129,19 +129,4 @@ func (d *Handler) answerWhoIsTold(request session.Request, r *wire.Reader) {
 
 func (r Registration) append(b []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.Device)), uint64(r.Folder))
-}
-
-func appendMembers(b []byte, ids []link.MemberID) []byte {
-	b = binary.AppendUvarint(b, uint64(len(ids)))
-	for _, id := range ids {
-		b = binary.BigEndian.AppendUint64(b, uint64(id))
-	}
-	return b
-}
-
-func readMembers(r *wire.Reader) (ids []link.MemberID) {
-	for range r.Count(frame.MaxNames) {
-		ids = append(ids, link.MemberID(r.Uint64()))
-	}
-	return ids
 }
