@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // unseenPost is a server, four writers and Bob. The writers confirm a message while something keeps it from the server.
@@ -128,6 +129,20 @@ func TestEitherOfTwoIntroducersTellsOfAConfirmedMessage(t *testing.T) {
 		s.reaches = nil
 		u.expectNoVouching((*person).wake)
 	}
+}
+
+// Nobody that is awake has a trace of the message, so this looks just like a restart with no cut.
+func TestASyncLongAfterTheIntroducerHasLostItsNotices(t *testing.T) {
+	t.Parallel()
+	u := newUnseenPost(newStory(t, setting{noLoss: true}))
+	u.cut(u.server)
+	u.write((*person).sleep)
+	u.restartIntroducer()
+	u.heal()
+	u.wait(2 * time.Minute)
+	u.bob.wake()
+	u.within(20*time.Second, "Bob's Sync ends", u.bob.sync())
+	unmet.Bound(t, !u.bob.channel.IsWitness(u.bob.clock), "a Sync ends by neighbours without a confirmed message")
 }
 
 func TestACutInWhichNobodyWroteDelaysNoSync(t *testing.T) {
