@@ -18,8 +18,10 @@ const (
 	Sweeps Features = 1 << 5
 	// Appeals is for a node that carries a recovery's question to members that wake later, and answers such a question.
 	Appeals Features = 1 << 6
+	// TrimFlags is for a node that says in a search whether members have trimmed the ID, or have only skipped it.
+	TrimFlags Features = 1 << 9
 	// Known holds all the features of this build.
-	Known = DatedCuts | OwedGaps | Ceilings | Sweeps | Appeals
+	Known = DatedCuts | OwedGaps | Ceilings | Sweeps | Appeals | TrimFlags
 )
 
 // Dialect is what a node can speak, or what both ends of a link can.
