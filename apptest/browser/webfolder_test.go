@@ -43,3 +43,15 @@ func TestWebDestroySparesAFrozenTabsFolder(t *testing.T) {
 	frozen.run(`app.node.close()`)
 	other.fails(`skein.destroy()`, "ok")
 }
+
+func TestWebReadsItsLogAfterAFirstSendHasFailedOnAFullQuota(t *testing.T) {
+	beginWeb(t)
+	s := startSite(t)
+	s.ann.Keep("ann 0")
+	b := newProfile(t).join(s)
+	b.run(`app.channel.sync()`)
+	Must(chromedp.Call(b.ctx, storage.OverrideQuotaForOrigin, storage.OverrideQuotaForOriginParams{Origin: s.URL, QuotaSize: new(1.0)}))
+	b.fails(`app.channel.send("first")`, "full")
+	b.do(chromedp.Reload())
+	equal(t, eval[int](b.tab, `app.start({}).then(() => app.node.channel(%q)).then((channel) => channel.page()).then((page) => page.length)`, s.ann.ID()), 1)
+}

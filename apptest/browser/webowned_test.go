@@ -32,3 +32,14 @@ func TestWebRetryOfAVoidMessageFails(t *testing.T) {
 	b.fails(draft, "not_allowed")
 	b.fails(`app.channel.send("overtaken", { key: "new" }).then(({ id }) => app.channel.waitKept(id))`, "ok")
 }
+
+func TestWebEntriesHaveWhatAVerdictNeeds(t *testing.T) {
+	beginWeb(t)
+	s, moderator := startSite(t), FoundOwned(t)
+	Check(moderator.AttachFleet(Context(t), StartFleet(t, "").Pass))
+	b := newProfile(t).open(s.URL)
+	b.run(`app.start({}, %q)`, Must(moderator.Admin().InviteOffline(Context(t), skein.Writer)))
+	b.run(`app.channel.send("text").then(({ id }) => app.channel.waitKept(id))`)
+	equal(t, eval[int](b.tab, `app.channel.messages().next().then(({ value: { post, author, under } }) =>
+		app.node.fetch("/v1/channels/%v/verdicts", { method: "POST", body: JSON.stringify({ messages: [{ post, author, under }] }) })).then(({ status }) => status)`, moderator.ID()), 200)
+}

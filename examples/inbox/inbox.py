@@ -89,7 +89,7 @@ def question_of(message: Json) -> str:
     """Returns the ID that a message in the chat page's format answers, or an empty string."""
     try:
         question = json.loads(base64.b64decode(message["payload"]))["reply_to"]
-    except (ValueError, KeyError, TypeError):
+    except (ValueError, KeyError, TypeError, RecursionError):
         return ""
     return question if isinstance(question, str) and re.fullmatch(r"[0-9]{1,18}-[0-9a-f]{40}", question) else ""
 

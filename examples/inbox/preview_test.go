@@ -33,3 +33,14 @@ func TestTheNewestMessagesComeWithTheirQuestionsBeforeTheInboxHasAny(t *testing.
 		t.Error("nothing was skipped")
 	}
 }
+
+func TestNoPayloadHidesTheNewestMessages(t *testing.T) {
+	p := NewKeptPair(t, "")
+	p.Bob.Stop()
+	serve(t, p.Bob.Dir)
+	p.Ann.Keep(strings.Repeat("[", 50_000), "the last word")
+	out, err := exec.CommandContext(Context(t), "python3", "inbox.py", p.Bob.Dir, filepath.Join(t.TempDir(), "inbox.db"), "newest", p.Ann.ID().String()).Output()
+	if !strings.Contains(string(out), "the last word") {
+		t.Errorf("it ended with %v, and without the last message", err)
+	}
+}

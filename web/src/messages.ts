@@ -10,6 +10,8 @@ export interface Message {
   author: string;
   /** The same for a message and its retries. */
   post: string;
+  /** In an owned channel, the grant that it was written under. `POST /verdicts` needs it, with `post` and `author`. */
+  under: string | undefined;
   arrived: Date | undefined;
   payload: Bytes;
   /** The payload as UTF-8. */
@@ -19,7 +21,7 @@ export interface Message {
 }
 
 /** A message that has no payload to show. Hide it, or show a placeholder. */
-export interface Hidden extends Pick<Message, "position" | "id" | "author" | "post" | "arrived"> {
+export interface Hidden extends Pick<Message, "position" | "id" | "author" | "post" | "under" | "arrived"> {
   kind: (typeof MARKS)[number];
 }
 
@@ -45,7 +47,7 @@ const MARKS = ["repeat", "erased", "void", "unsupported"] as const;
 /** An entry as the HTTP API gives it. */
 export type RawEntry =
   | { position: string; change: { keys: string[] | null; posts: string[] | null } }
-  | ({ position: string; id: string; author: string; post: string; arrived?: string; payload: string } & { [Mark in Hidden["kind"] | "late"]?: true });
+  | ({ position: string; id: string; author: string; post: string; under?: string; arrived?: string; payload: string } & { [Mark in Hidden["kind"] | "late"]?: true });
 
 export function contentOf(base64: string): Pick<Message, "payload" | "text"> {
   const payload = Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
@@ -54,8 +56,8 @@ export function contentOf(base64: string): Pick<Message, "payload" | "text"> {
 
 export function entryOf(raw: RawEntry): Entry {
   if ("change" in raw) return { kind: "change", position: raw.position, keys: raw.change.keys ?? [], posts: raw.change.posts ?? [] };
-  const { position, id, author, post } = raw;
-  const common = { position, id, author, post, arrived: raw.arrived ? new Date(raw.arrived) : undefined };
+  const { position, id, author, post, under } = raw;
+  const common = { position, id, author, post, under, arrived: raw.arrived ? new Date(raw.arrived) : undefined };
   const mark = MARKS.find((name) => raw[name]);
   return mark ? { kind: mark, ...common } : { kind: "message", ...common, ...contentOf(raw.payload), late: raw.late ?? false };
 }

@@ -127,19 +127,22 @@ func (f *FS) Open(name string) (disk.File, error) {
 func (f *FS) Create(name string) (disk.File, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if _, exists := f.table.Names[name]; !exists {
-		// No two changes have the same serial, so no number is used twice.
-		if err := f.table.change(func(names map[string]uint64) { names[name] = f.table.Serial }); err != nil {
-			return nil, fmt.Errorf("create %s: %w", name, err)
-		}
+	number, exists := f.table.Names[name]
+	if !exists {
+		number = f.table.Serial // no two changes have the same serial, so no two names get the same number
 	}
-	created, err := f.use(f.table.Names[name])
+	// The stored file comes first, since a name that lacks one cannot be opened on a full quota.
+	created, err := f.use(number)
 	if err != nil {
 		return nil, err
 	}
-	if err := created.Truncate(0); err != nil {
-		f.open[f.table.Names[name]].release()
-		return nil, err
+	err = created.Truncate(0)
+	if err == nil && !exists {
+		err = f.table.change(func(names map[string]uint64) { names[name] = number })
+	}
+	if err != nil {
+		f.open[number].release()
+		return nil, fmt.Errorf("create %s: %w", name, err)
 	}
 	return created, nil
 }
