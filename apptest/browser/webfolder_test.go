@@ -55,3 +55,20 @@ func TestWebReadsItsLogAfterAFirstSendHasFailedOnAFullQuota(t *testing.T) {
 	b.do(chromedp.Reload())
 	equal(t, eval[int](b.tab, `app.start({}).then(() => app.node.channel(%q)).then((channel) => channel.page()).then((page) => page.length)`, s.ann.ID()), 1)
 }
+
+// An interrupted send may have been saved, and only the call knows the key that it has made up.
+func TestWebAnInterruptedCallOutlastsAFailedTakeover(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	leader, b := p.join(s), p.join(s)
+	b.run(`app.channel.send("before").then(({ id }) => app.channel.waitKept(id))`)
+	s.cut()
+	b.run(`app.channel.send("offline").then(({ id }) => { window.waiting = app.channel.waitKept(id); return app.channel.status() })`)
+	b.run(`void (window.RealWorker = Worker, window.tries = 0, window.Worker = function () { tries++; throw new Error("out of reach") })`)
+	leader.close()
+	b.until("tries >= 3")
+	b.fails(`app.channel.status()`, "start_failed")
+	b.run(`void (window.Worker = RealWorker)`)
+	s.heal()
+	b.fails("waiting", "ok")
+}

@@ -19,6 +19,8 @@ export interface CallOptions extends Abortable {
   /** The idempotency key. */
   key?: string;
   filesToken?: string | undefined;
+  /** An earlier try was interrupted. */
+  repeated?: boolean;
 }
 
 type CamelCase<Name> = Name extends `${infer First}_${infer Rest}` ? `${First}${Capitalize<CamelCase<Rest>>}` : Name;
@@ -45,10 +47,10 @@ async function jsonOf(response: Response): Promise<unknown> {
 }
 
 /** Repeats a step for as long as it is interrupted. The step must be harmless to repeat. */
-export async function persist<T>(step: () => Promise<T>): Promise<T> {
-  for (;;) {
+export async function persist<T>(step: (repeated: boolean) => Promise<T>): Promise<T> {
+  for (let repeated = false; ; repeated = true) {
     try {
-      return await step();
+      return await step(repeated);
     } catch (error) {
       if (!hasCode(error, "interrupted")) throw error;
     }
@@ -60,11 +62,11 @@ export class Api {
   constructor(readonly connection: Connection) {}
 
   /** Makes a request once, and throws the error that its reply has. */
-  async once(method: string, path: string, { query = {}, headers = [], json, body, key, filesToken, signal }: CallOptions = {}): Promise<Response> {
+  async once(method: string, path: string, { query = {}, headers = [], json, body, key, filesToken, repeated, signal }: CallOptions = {}): Promise<Response> {
     const parameters = new URLSearchParams(Object.entries(query).flatMap(([name, value]) => (value === undefined ? [] : [[name, String(value)]])));
     if (key !== undefined) headers = [...headers, ["Idempotency-Key", `"${key.replace(/["\\]/g, "\\$&")}"`]];
     body ??= new TextEncoder().encode(json ? JSON.stringify(json) : "");
-    const response = await this.connection.request({ method, path: `/v1${path}?${parameters}`, headers, body, filesToken }, signal);
+    const response = await this.connection.request({ method, path: `/v1${path}?${parameters}`, headers, body, filesToken }, signal, repeated);
     if (response.headers.has("Location")) throw new SkeinError("not_found", `no such ID in ${path}`); // such as ".."
     if (!response.ok) throw errorOf(await jsonOf(response));
     return response;
@@ -72,7 +74,7 @@ export class Api {
 
   /** Makes a request that is harmless to repeat, and returns its JSON. */
   call<T = void>(method: string, path: string, options?: CallOptions): Promise<T> {
-    return persist(async () => (await jsonOf(await this.once(method, path, options))) as T);
+    return persist(async (repeated) => (await jsonOf(await this.once(method, path, { ...options, repeated }))) as T);
   }
 
   /** Yields the data of the server-sent events with a name. After an interruption it asks again, with the options of that moment. */

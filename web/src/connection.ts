@@ -9,6 +9,8 @@ interface Call {
   request: ApiRequest;
   /** The worker that it was sent to. */
   run?: string;
+  /** An earlier try may have had its effect. So it waits through failed takeovers, or the app would take it for undone. */
+  repeated: boolean;
   take(chunk: Chunk): void;
   fail(reason: unknown): void;
 }
@@ -42,7 +44,7 @@ export class Connection {
     greet();
     this.#resign = lead(start, (error) => {
       if (!this.#storage || error.code === "storage_lost") void this.close(error);
-      else this.#failCalls(error, (call) => !call.run); // a later call may find a worker that has started
+      else this.#failCalls(error, (call) => !call.run && !call.repeated); // a later call may find a worker that has started
     });
     for (const release of releases) this.ended.addEventListener("abort", release);
   }
@@ -96,7 +98,7 @@ export class Connection {
   }
 
   /** Makes a request. It waits while no worker runs, and fails with "interrupted" if the one that has the request goes. */
-  request(request: ApiRequest, signal?: AbortSignal): Promise<Response> {
+  request(request: ApiRequest, signal?: AbortSignal, repeated = false): Promise<Response> {
     return new Promise((resolve, reject) => {
       this.ended.throwIfAborted();
       signal?.throwIfAborted();
@@ -116,6 +118,7 @@ export class Connection {
       const stream = new ReadableStream<Bytes>({ start: (controller) => { body = controller; }, pull, cancel: () => void (finish() && tell("cancel")) });
       const call: Call = {
         request,
+        repeated,
         take({ status, headers, data, last }) {
           if (!begun) resolve(new Response(status === 204 || status === 304 ? null : stream, { status, headers }));
           [begun, waiting] = [true, !last];
