@@ -35,6 +35,8 @@ type kin struct {
 	number  int      // from zero, in the order of adding
 	seq     plan.Seq // plan.Corrupt for a packed bundle
 	follows []wire.ID
+	// message is nil for a packed bundle, and until some node has parsed the message.
+	message *wire.Message
 }
 
 func newLineage(p *plan.Plan, channel int, parsed func() []*wire.Bundle) *lineage {
@@ -80,6 +82,11 @@ func (l *lineage) addMessage(m *wire.Message) {
 		seq = plan.Corrupt
 	}
 	l.add(m.ID, seq, m.Deps)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if k := l.kin[m.ID]; k.message == nil || k.message.Erased() {
+		k.message = m
+	}
 }
 
 // add notes that id follows some IDs, beside any that it is known to follow.

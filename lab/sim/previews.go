@@ -85,7 +85,7 @@ func newPreviewer(m *member, c Previewing) *previewer {
 	s := m.run.scenario
 	p := &previewer{m: m, rng: rand.New(rand.NewPCG(uint64(s.Seed), uint64(m.index)<<8|'p')), skipped: map[wire.ChannelID]bool{}, shown: map[*engine.Channel][]plan.Seq{}}
 	if p.skips = p.rng.Float64() < c.Skips; p.skips && p.rng.IntN(2) == 0 {
-		p.skipBehind = c.SkipBehind
+		p.skipBehind, m.config.AuditSkips = c.SkipBehind, p.checkAutomaticSkip
 	}
 	for range c.Previews {
 		m.at(s.Start().Add(time.Duration(p.rng.Int64N(int64(s.Duration+s.Duration/4)))), p.previewAny)
@@ -139,7 +139,7 @@ func (p *previewer) previewAny(mono.Time) {
 	case choice == 4 && s.last != (store.Position{}):
 		asked.Span, asked.Position, asked.Wait = preview.After, s.last, true
 	}
-	channel, calledAt, life := s.channel, m.clock, s.read
+	channel, calledAt, life, before := s.channel, m.clock, s.read, m.outsetOf(s)
 	p.call(s, func() func() {
 		return channel.Preview(m.mono(), asked, func(page *preview.Reply, err error) {
 			if m.crashed || s.read != life {
@@ -149,7 +149,9 @@ func (p *previewer) previewAny(mono.Time) {
 				p.failed("preview", err)
 				return
 			}
-			p.got(s, &asked, page, calledAt)
+			if p.got(s, &asked, page, calledAt); asked.Span == preview.Summary {
+				m.checkSummary(s, before, page)
+			}
 			if p.skips && p.rng.IntN(3) == 0 {
 				m.at(m.clock, func(mono.Time) { p.skip(s) })
 			}
@@ -272,11 +274,11 @@ func (f *keeperFleet) checkFresh(s *seat, state *policy.State, calledAt mono.Tim
 // checkFollowsPreviews follows each call of Send that has saved a new message. A reader nearly always has the previewed messages
 // first anyway, so the judge alone would seldom see that one is not cited.
 func (m *member) checkFollowsPreviews(s *seat, sent sending) {
-	message, previewed := s.channel.Unconfirmed(sent.id), s.previewed[:min(sent.previewed, len(s.previewed))]
+	message, previewed := s.channel.InOutbox(sent.id), s.previewed[:min(sent.previewed, len(s.previewed))]
 	if message == nil || len(previewed) == 0 || sent.repeats {
 		return
 	}
-	if slices.ContainsFunc(message.Deps, func(id wire.ID) bool { return !s.channel.Holds(id) && s.channel.Unconfirmed(id) == nil }) {
+	if slices.ContainsFunc(message.Deps, func(id wire.ID) bool { return !s.channel.Holds(id) && s.channel.InOutbox(id) == nil }) {
 		m.reach("a send followed a preview that the log lacked")
 	}
 	m.world.later(m.host, func() error {

@@ -12,7 +12,7 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// This file connects package preview to a channel. previewedheads.go, skip.go and skipbehind.go have the rest.
+// This file connects package preview to a channel. previewedheads.go, summary.go, skip.go and skipbehind.go have the rest.
 
 // ErrOldKeepers means that the keepers know no previews.
 var ErrOldKeepers = rpc.ErrOldKeepers
@@ -44,7 +44,7 @@ func (c *Channel) Preview(now mono.Time, asked preview.Request, done func(*previ
 	defer c.node.settle()
 	asked.Noted = c.seen.Noted()
 	if asked.Span == preview.Summary && !c.left && !c.cutting {
-		asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.store.SkipState().SkipUnder
+		c.describeLog(&asked)
 	}
 	return c.fetchPage(asked, forPage(done), func(page *preview.Reply) { c.showPage(page, forPage(done)) })
 }

@@ -22,7 +22,7 @@ type skipping struct {
 // considerSkipping applies Settings.SkipBehind.
 func (c *Channel) considerSkipping(now mono.Time) {
 	limit := c.settings.SkipBehind
-	if c.check != nil && (limit <= 0 || !c.Awake()) {
+	if c.check != nil && (limit <= 0 || !c.Awake() || c.cutting || c.check.skipping && c.check.shortfall() > 0) {
 		c.check.stop()
 		c.check = nil
 	}
@@ -30,57 +30,93 @@ func (c *Channel) considerSkipping(now mono.Time) {
 		return
 	}
 	head, lacks := c.client.HighestLacked()
-	top := max(c.store.Top(), c.store.FetchFrom(), c.store.SkipState().Start)
+	top := c.knownTop()
 	if !lacks || head.Height <= top || head.Height-top <= uint64(limit/wire.MaxMessages) { // a bundle is at least one height
 		return
 	}
 	c.checkAt = now.Add(skipCheckEvery)
-	c.check = &backlogCheck{c: c, top: top, needed: limit + 1}
+	c.check = &backlogCheck{c: c}
 	c.check.begin()
 }
 
-// backlogCheck finds out whether the log lacks so many messages, and then skips. A keeper's count may be an estimate, which is no
-// reason to drop a message. So the member reads the keeper's log backwards, and counts for itself.
+// backlogCheck finds out whether the log lacks more messages than SkipBehind allows, and then skips. An estimate is no reason to
+// drop a message, and only decides whether to look. The proof is a count of messages that are higher than all that the member has. It
+// starts at the end of the keeper's log, since the member is meanwhile catching up from the other side.
 type backlogCheck struct {
-	c *Channel
-	// top is the height above which the member had neither logged nor declined anything when the check began.
-	top uint64
-	// needed is how many more messages it must find, and unread is about how many entries may hold them.
-	needed, unread int
-	// stop ends the call that is under way.
-	stop func()
+	c     *Channel
+	pages []countedPage
+	// unread bounds the entries that the member will still read itself, from a keeper that sends pages in place of tallies.
+	unread int
+	// length is how many entries such a keeper has logged in all.
+	length int
+	// skipping is true once the count was high enough. Stop ends the call that is under way.
+	skipping bool
+	stop     func()
+}
+
+// countedPage stands for some messages to show, of other authors. None is under the height lowest.
+type countedPage struct {
+	count  int
+	lowest uint64
+}
+
+// shortfall returns how many more messages the proof needs. It grows again when the log reaches a page.
+func (b *backlogCheck) shortfall() int {
+	needed, top := b.c.settings.SkipBehind+1, b.c.knownTop()
+	for _, page := range b.pages {
+		if page.lowest > top {
+			needed -= page.count
+		}
+	}
+	return min(needed, b.c.settings.SkipBehind+1-b.surplus())
+}
+
+// surplus returns by how many entries the keeper's log is longer than the member's log and outbox. That spares the member the pages,
+// which would share its line with the catch-up. It proves nothing once the member has passed over any history, or if messages can be void.
+func (b *backlogCheck) surplus() int {
+	log := b.c.store
+	if b.c.owned != nil || log.Skipped() > 0 || log.SkipState().SkipUnder > 0 || log.SkipState().Start > 0 {
+		return 0
+	}
+	return b.length - int(log.End().Index) - len(log.Outbox())
 }
 
 func (b *backlogCheck) begin() {
-	b.fetch(preview.Request{Span: preview.Summary, Limit: 1, Floor: b.top + 1}, func(summary *preview.Reply) {
-		b.unread = summary.New
-		b.goOn(preview.Request{Span: preview.Newest})
+	b.fetch(preview.Request{Span: preview.Summary, Limit: 1, Floor: b.c.knownTop() + 1}, func(estimate *preview.Reply) {
+		b.unread = estimate.New + preview.MaxPage
+		b.goOn(preview.Request{Span: preview.Newest}, estimate.New >= b.shortfall())
 	})
 }
 
-func (b *backlogCheck) goOn(next preview.Request) {
-	switch {
-	case b.needed <= 0:
+func (b *backlogCheck) goOn(next preview.Request, more bool) {
+	switch needed := b.shortfall(); {
+	case needed <= 0:
+		if b.skipping = true; b.c.node.config.AuditSkips != nil {
+			b.c.node.config.AuditSkips(b.c.id)
+		}
 		b.stop = b.c.skip(b.end)
-	case b.needed > b.unread:
+	case !more:
 		b.end(nil)
 	default:
-		next.Limit, next.Bytes = min(b.needed, preview.MaxPage), preview.MaxPageBytes
+		next.Limit, next.Bytes, next.Top, next.Enough = min(needed, preview.MaxPage), preview.MaxPageBytes, b.c.knownTop(), needed
 		b.fetch(next, b.count)
 	}
 }
 
 func (b *backlogCheck) count(page *preview.Reply) {
+	counted, top := countedPage{lowest: wire.MaxHeight}, b.c.knownTop()
+	if page.Tally != nil {
+		counted = countedPage{page.Tally.Above, page.Tally.Lowest}
+	}
 	for _, e := range page.Entries {
 		m := e.Message
-		if verdict := b.c.Judge(policy.HeaderOf(m)); m.ID.Height > b.top && m.Author != b.c.node.Key() && !verdict.Void && !verdict.Erased {
-			b.needed--
+		b.length = max(b.length, int(e.Position.Index))
+		if verdict := b.c.Judge(policy.HeaderOf(m)); m.ID.Height > top && m.Author != b.c.node.Key() && !verdict.Void && !verdict.Erased {
+			counted = countedPage{counted.count + 1, min(counted.lowest, m.ID.Height)}
 		}
 	}
-	if b.unread -= max(1, len(page.Entries)); !page.More {
-		b.unread = 0
-	}
-	b.goOn(preview.Request{Span: preview.Before, Position: page.Edge})
+	b.pages, b.unread = append(b.pages, counted), b.unread-len(page.Entries)
+	b.goOn(preview.Request{Span: preview.Before, Position: page.Edge}, page.More && b.unread > 0)
 }
 
 func (b *backlogCheck) fetch(asked preview.Request, got func(*preview.Reply)) {

@@ -1,6 +1,7 @@
 package preview
 
 import (
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/mention"
@@ -8,184 +9,255 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// A keeper counts what a member lacks as Git counts the commits between two branches: it walks down from its own heads and
-// the member's landmarks together, highest first, until everything that is left lies under a landmark. That takes a read of
-// each bundle. So for a long backlog it subtracts two indexes of its log instead.
+// Only a member knows its log, so a keeper never decides that the member lacks a message which it might have. The member names a height,
+// Top, above which it has nothing. The keeper reads its records above Top in order, and counts their messages. It lists whatever
+// else those cite, and its other heads. The member strikes out what it has or has declined, and asks about the rest (check.go).
+//
+// For example, the keeper has the chain A1 A2 A3 A4, and C2 C3, which were written offline after A1. The member has A1 to A3, so
+// its Top is 3. The keeper counts A4, and lists C3 and C2. It leaves out A1 and A3, because the member has named A3 as a landmark.
 
 const (
-	// ExactCount is up to how many new messages are counted one by one.
+	// ExactCount is up to how many new messages a count is promised to be exact.
 	ExactCount = 100
-	// maxWalked bounds the steps of that walk, which also passes through messages that the member has.
-	maxWalked = 8 * ExactCount
-	// maxLandmarks bounds those of a request.
-	maxLandmarks = 16
-	// maxOwn is how many of its own last messages a member looks past for a landmark.
-	maxOwn = 512
+	// Enough is how many messages above Top a summary has counted one by one. The rest is estimated from the length of the log, and so many samples.
+	Enough, samples = 2 * ExactCount, 64
+	// One request makes a keeper read about maxCounted messages at most, and pass over maxPassed lower records.
+	maxCounted, maxPassed = 2048, 32 << 10
+	// listedAhead is about how many IDs a keeper lists on the strength of landmarks, beside those that the counted records cite.
+	listedAhead = 256
 )
 
-// Landmarks returns IDs that stand for a member's log: its highest heads, and the last bundle that is not its own message, since
-// a keeper may lack those.
-func Landmarks(log *store.Store, self wire.Key) []wire.ID {
-	heads := log.Heads()
-	ids, passed := slices.Clone(heads[max(0, len(heads)+1-maxLandmarks):]), 0
-	for id := range log.Latest {
-		if b := log.Get(id); b == nil || !b.Solo() || b.Publisher != self {
-			return ascending(append(ids, id))
+// counter makes one Tally.
+type counter struct {
+	*Log
+	Tally
+	member wire.Key
+	asked  *Request
+	// start is the cursor from which the records above Top are counted.
+	start     store.Cursor
+	landmarks *ancestry
+	// queue holds the IDs that may have to be listed, each once.
+	queue  []wire.ID
+	queued map[wire.ID]bool
+	// entries holds those of the records that listed messages are in.
+	entries map[wire.ID]store.Entry
+}
+
+// tally answers a Summary, or a request that goes Further.
+func (l *Log) tally(member wire.Key, q *Request) (*Tally, error) {
+	c := &counter{
+		Log: l, Tally: Tally{Mentions: Mentions{Complete: true}}, member: member, asked: q, start: l.Store.FirstAbove(q.Top),
+		landmarks: newAncestry(l.Store, q.Landmarks), queued: map[wire.ID]bool{}, entries: map[wire.ID]store.Entry{},
+	}
+	if len(q.Roots) > 0 {
+		c.enqueue(q.Roots)
+		return &c.Tally, c.list(4*len(q.Roots)+q.Enough, func(wire.ID) bool { return true })
+	}
+	from := c.start
+	if q.Span == Further {
+		from, _ = l.Store.Locate(q.ID) // if that was trimmed, so was all before it
+	}
+	if err := c.countFrom(from); err != nil {
+		return nil, err
+	}
+	// A keeper that lacks all the landmarks would list the member's whole history, so it leaves it to the member to ask.
+	known := len(q.Landmarks) == 0 || slices.ContainsFunc(q.Landmarks, l.Store.Had)
+	return &c.Tally, c.list(len(c.queue)+listedAhead, func(id wire.ID) bool { return known && id.Height >= q.Floor && c.landmarks.passed(id) })
+}
+
+// countFrom counts the records above Top from a cursor on, and queues what they cite and the heads that precede them.
+func (c *counter) countFrom(from store.Cursor) error {
+	records, next := c.recordsFrom(from)
+	first, last := c.Store.End().Index, c.Store.End().Index // the entries after first, up to last, have been passed
+	read := 0
+	for _, id := range records {
+		if c.Above >= c.asked.Enough || read >= maxCounted {
+			next = id
+			break
 		}
-		if passed++; passed == maxOwn {
+		b := c.Store.Get(id)
+		entries, err := c.Store.RecordEntries(id)
+		if b == nil || err != nil {
+			return store.ErrDamaged
+		}
+		for _, e := range entries {
+			first, last = min(first, e.Position.Index-1), e.Position.Index
+			c.count(e)
+		}
+		c.enqueue(b.Cites)
+		c.enqueue(b.Contents.Messages)
+		read += max(1, len(b.Messages))
+	}
+	end := store.Cursor(math.MaxUint64)
+	if c.Next = next; next != (wire.ID{}) {
+		end, _ = c.Store.Locate(next)
+		c.Rest = max(0, c.shownAfter(last)-ancestorsFrom(c.Store, end, c.asked.Landmarks))
+		c.addIndexedMentions(first)
+	}
+	c.Mentions.IDs = newest(c.Mentions.IDs, MaxMentions+1)
+	c.enqueue(slices.DeleteFunc(slices.Clone(c.Store.DurableHeads()), func(id wire.ID) bool {
+		at, _ := c.Store.Locate(id)
+		return at >= end // Rest stands for it
+	}))
+	return nil
+}
+
+// shownAfter estimates how many of the entries that follow an index remain without the member's own, repeats and hidden ones above Top.
+func (c *counter) shownAfter(index uint64) int {
+	entries := c.Store.End().Index - index
+	taken, shown := min(entries, samples), uint64(0)
+	for i := range taken {
+		e, err := c.Store.EntryAt(index + 1 + (2*i+1)*entries/(2*taken))
+		if err != nil || e.Message.ID.Height <= c.asked.Top || c.shows(c.member, e) {
+			shown++
+		}
+	}
+	return int(entries * shown / max(1, taken))
+}
+
+// recordsFrom returns enough of the records above Top for one request, and the record that follows them, or zero.
+func (c *counter) recordsFrom(from store.Cursor) (records []wire.ID, next wire.ID) {
+	passed := 0
+	c.Store.Scan(from, 1, func(id wire.ID) bool { // it ends with the first record that is wanted
+		switch {
+		case next != wire.ID{}: // that one was unreadable
+		case len(records) == maxCounted || passed == maxPassed:
+			next = id
+		case id.Height > c.asked.Top:
+			records = append(records, id)
+		default:
+			passed++
+		}
+		return next != wire.ID{}
+	})
+	return records, next
+}
+
+func (c *counter) count(e store.Entry) {
+	if m := e.Message; m.ID.Height > c.asked.Top && c.shows(c.member, e) {
+		if c.Above++; mention.Names(m, c.Channel, c.member) {
+			c.Mentions.IDs = append(c.Mentions.IDs, m.ID)
+		}
+	}
+}
+
+// shows reports whether an entry is another author's message that an app would show.
+func (l *Log) shows(member wire.Key, e store.Entry) bool {
+	return e.Message.Author != member && !e.Repeat && !l.hides(e.Message)
+}
+
+// enqueue leaves out what this or another step counts by its height, and what the keeper cannot serve.
+func (c *counter) enqueue(ids []wire.ID) {
+	for _, id := range ids {
+		if c.queued[id] {
+			continue
+		}
+		c.queued[id] = true
+		if at, logged := c.Store.Locate(id); logged && (id.Height <= c.asked.Top || at < c.start) {
+			c.queue = append(c.queue, id)
+		}
+	}
+}
+
+// list lists the queue. It also looks at each ID that the member is likely to lack, and queues its cites, until the queue has so many IDs.
+func (c *counter) list(limit int, likely func(wire.ID) bool) error {
+	for i := 0; i < len(c.queue); i++ {
+		id := c.queue[i]
+		if c.landmarks.has(id) {
+			continue
+		}
+		open := len(c.queue) >= limit || !likely(id)
+		if open && id.Height >= c.asked.Floor {
+			c.Listed = append(c.Listed, Listed{ID: id, Open: true})
+			continue
+		}
+		b := c.Store.Get(id)
+		if b == nil {
+			return store.ErrDamaged
+		}
+		listed := c.describe(b)
+		// A bundle with no messages is in no cut, so the member could not tell whether it has skipped it.
+		if listed.Open = open && (len(b.Messages) > 0 || len(c.queue) >= limit+maxCounted); !listed.Open {
+			c.enqueue(b.Cites)
+			c.enqueue(b.Contents.Messages)
+		}
+		if !listed.Open && b.Solo() {
+			e, err := c.entry(id)
+			if err != nil {
+				return err
+			}
+			listed.Counts = c.shows(c.member, e)
+			listed.Mentions = listed.Counts && mention.Names(e.Message, c.Channel, c.member)
+		}
+		if listed.Open || listed.Counts {
+			c.Listed = append(c.Listed, listed)
+		}
+	}
+	return nil
+}
+
+func (c *counter) describe(b *wire.Bundle) Listed {
+	switch {
+	case b.ID.Height >= c.asked.Floor:
+		return Listed{ID: b.ID}
+	case b.Solo():
+		return Listed{ID: b.ID, Header: &b.Messages[0]}
+	default:
+		return Listed{ID: b.ID, Chain: new(b.Chain())}
+	}
+}
+
+// entry reads each record once, however many of its messages are asked for.
+func (c *counter) entry(id wire.ID) (store.Entry, error) {
+	if _, read := c.entries[id]; !read {
+		entries, _ := c.Store.RecordEntries(id)
+		for _, e := range entries {
+			c.entries[e.Message.ID] = e
+		}
+	}
+	e, read := c.entries[id]
+	if !read {
+		return e, store.ErrDamaged
+	}
+	return e, nil
+}
+
+// estimate answers a Summary that the member does not check. It takes the member to lack all that its landmarks do not follow.
+func (l *Log) estimate(member wire.Key, q Request) (int, Mentions, error) {
+	q.Top, q.Enough = max(q.Floor, 1)-1, Enough
+	for _, id := range q.Landmarks {
+		q.Top = max(q.Top, id.Height)
+	}
+	t, err := l.tally(member, &q)
+	if err != nil {
+		return 0, Mentions{}, err
+	}
+	check := NewCheck(q, nil, func(l *Listed) bool { return !l.Open && l.ID.Height >= q.Floor })
+	check.Take(&q, t)
+	count, mentions := check.result()
+	return count, mentions, nil
+}
+
+// countBack counts the messages above Top that precede the reply's edge, or that end the log, and moves the edge past them.
+func (l *Log) countBack(member wire.Key, p *Reply, q *Request) error {
+	t, start := &Tally{Lowest: wire.MaxHeight}, l.Store.FirstAbove(q.Top)
+	p.Tally = t
+	step := *q
+	step.Limit = MaxPage
+	next, err := l.first(p, &step)
+	for read := 0; len(next) > 0 && err == nil; next, err = l.beyond(p.Edge, &step) {
+		for _, e := range next {
+			if p.More = t.Above >= q.Enough || read == maxCounted; p.More {
+				return nil
+			}
+			if id := e.Message.ID; id.Height > q.Top && l.shows(member, e) {
+				t.Above, t.Lowest = t.Above+1, min(t.Lowest, id.Height)
+			}
+			p.Edge, read = e.Position, read+1
+		}
+		if at, _ := l.Store.Locate(next[len(next)-1].Message.ID); at < start {
 			break
 		}
 	}
-	return ids
-}
-
-// countNew returns how many messages of other authors the member lacks, and those that mention it.
-func (l *Log) countNew(member wire.Key, q *Request) (int, Mentions) {
-	estimate := l.entriesAbove(member, q)
-	if estimate > 2*ExactCount {
-		return estimate, l.mentionsAmong(member, q, estimate)
-	}
-	w := l.walkFrom(q.Landmarks, q.Floor)
-	w.add(l.Store.DurableHeads(), false)
-	count, mentions := 0, []wire.ID(nil)
-	for w.lacking > 0 {
-		if w.steps == maxWalked {
-			return max(count, estimate), l.mentionsAmong(member, q, max(count, estimate))
-		}
-		if m := w.step(); m != nil && m.Author != member && l.shows(m) {
-			if count++; mention.Names(m, l.Channel, member) {
-				mentions = append(mentions, m.ID)
-			}
-		}
-	}
-	return count, listed(mentions)
-}
-
-func (l *Log) shows(m *wire.Message) bool {
-	e, err := l.Store.Entry(m.ID)
-	return err == nil && !e.Repeat && !l.hides(m)
-}
-
-// othersLandmarks leaves out the member's own messages. One of those may follow a preview, and so stand far above the rest of its log.
-func (l *Log) othersLandmarks(member wire.Key, q *Request) []wire.ID {
-	return slices.DeleteFunc(slices.Clone(q.Landmarks), func(id wire.ID) bool {
-		b := l.Store.Get(id)
-		return b != nil && b.Solo() && b.Publisher == member
-	})
-}
-
-// entriesAbove counts the entries from the first record that is higher than the member's log.
-func (l *Log) entriesAbove(member wire.Key, q *Request) int {
-	top := max(q.Floor, 1) - 1
-	for _, id := range l.othersLandmarks(member, q) {
-		top = max(top, id.Height)
-	}
-	for from, ended := l.Store.FirstAbove(top), false; !ended; {
-		var records []store.Stored
-		records, from, ended = l.Store.Scan(from, 1, func(wire.ID) bool { return true })
-		for _, r := range records {
-			if e, found := l.firstEntry(r.ID); found {
-				return int(l.Store.End().Index - e.Position.Index + 1)
-			}
-		}
-	}
-	return 0
-}
-
-// firstEntry returns the first entry that a record has logged.
-func (l *Log) firstEntry(record wire.ID) (store.Entry, bool) {
-	b := l.Store.Get(record)
-	if b == nil {
-		return store.Entry{}, false
-	}
-	at, _ := l.Store.Locate(record)
-	for i := range b.Messages {
-		if logged, _ := l.Store.Locate(b.Messages[i].ID); logged == at {
-			e, err := l.Store.Entry(b.Messages[i].ID)
-			return e, err == nil
-		}
-	}
-	return store.Entry{}, false
-}
-
-// walk goes down a log from two sets of IDs at once.
-type walk struct {
-	log   *store.Store
-	floor uint64
-	// queue holds the IDs to visit, in ascending order. Had says which of them the member has, and lacking counts the others.
-	queue   []wire.ID
-	had     map[wire.ID]bool
-	lacking int
-	// messages holds those of the packed bundles that have been visited.
-	messages map[wire.ID]*wire.Message
-	steps    int
-}
-
-// walkFrom begins a walk at IDs that the member has.
-func (l *Log) walkFrom(had []wire.ID, floor uint64) *walk {
-	w := &walk{log: l.Store, floor: floor, had: map[wire.ID]bool{}, messages: map[wire.ID]*wire.Message{}}
-	w.add(had, true)
-	return w
-}
-
-// provesHad walks down to a message, and reports whether the member has it. It gives up after so many steps in all.
-func (w *walk) provesHad(id wire.ID, maxSteps int) bool {
-	for !w.had[id] && w.steps < maxSteps && len(w.queue) > 0 && w.queue[len(w.queue)-1].Height >= id.Height {
-		w.step()
-	}
-	return w.had[id]
-}
-
-func (w *walk) add(ids []wire.ID, had bool) {
-	for _, id := range ids {
-		at, queued := slices.BinarySearchFunc(w.queue, id, wire.ID.Compare)
-		switch {
-		case id.Height < w.floor:
-		case !queued:
-			if w.queue, w.had[id] = slices.Insert(w.queue, at, id), had; !had {
-				w.lacking++
-			}
-		case had && !w.had[id]:
-			w.had[id], w.lacking = true, w.lacking-1
-		}
-	}
-}
-
-// step visits the highest ID. All that cites it has been visited, so it is known whether the member has it. If it is a
-// message that the member lacks, step returns that.
-func (w *walk) step() *wire.Message {
-	w.steps++
-	id := w.queue[len(w.queue)-1]
-	had, m := w.had[id], w.messages[id]
-	if w.queue = w.queue[:len(w.queue)-1]; !had {
-		w.lacking--
-	}
-	if m == nil {
-		b := w.log.Get(id)
-		if b == nil {
-			return nil
-		}
-		if !b.Solo() {
-			w.addPacked(b, had)
-			return nil
-		}
-		m = &b.Messages[0]
-	}
-	if w.add(m.Deps, had); had {
-		return nil
-	}
-	return m
-}
-
-func (w *walk) addPacked(b *wire.Bundle, had bool) {
-	for i := range b.Messages {
-		w.messages[b.Messages[i].ID] = &b.Messages[i]
-	}
-	w.add(b.Cites, had)
-	w.add(b.Contents.Messages, had)
-}
-
-func ascending(ids []wire.ID) []wire.ID {
-	slices.SortFunc(ids, wire.ID.Compare)
-	return slices.Compact(ids)
+	return err
 }

@@ -4,7 +4,10 @@
 // messages too, so only kept messages are shown. Nothing enters the member's log. docs/previews.md has the promises.
 //
 //	request.go, reply.go   the byte layouts
-//	log.go, count.go       a keeper's pages, and its count of what a member lacks
+//	log.go                 a keeper's pages
+//	count.go, check.go     the keeper's and the member's parts in counting what the member lacks
+//	tally.go, ancestry.go  the layout of a count, and the landmarks that keep it short
+//	mentions.go            a keeper's index of mentions, for a long backlog
 //	boundary.go            where a member that skips ahead goes on
 //	seen.go                what a member has previewed, which its next message must follow
 //

@@ -22,6 +22,8 @@ type Records interface {
 	Digest() uint64
 	// Passes returns the records that admit an author.
 	Passes(author wire.Key) [][]byte
+	// Bars reports whether a key is banned, or has lost its role otherwise.
+	Bars(key wire.Key) bool
 	// Hides reports whether a message is void or redacted.
 	Hides(h policy.Header) bool
 }
@@ -36,13 +38,18 @@ type Log struct {
 }
 
 func (l *Log) state() State {
-	s := State{WholeFrom: l.Store.WholeFrom()}
+	s := State{WholeFrom: l.Store.WholeFrom(), Records: l.digest()}
 	// A trimmed head follows nothing that a page can hold, and whoever cited it would send readers on a search.
 	s.Heads = slices.DeleteFunc(slices.Clone(l.Store.DurableHeads()), func(id wire.ID) bool { return !l.Store.Logged(id) })
-	if l.Records != nil {
-		s.Records = l.Records.Digest()
-	}
 	return s
+}
+
+// digest returns that of the records, or 0 in an open channel.
+func (l *Log) digest() uint64 {
+	if l.Records == nil {
+		return 0
+	}
+	return l.Records.Digest()
 }
 
 // AtEnd reports whether q asks for what follows the log's last entry.
@@ -60,7 +67,7 @@ func (l *Log) Answer(member wire.Key, q *Request) ([]byte, error) {
 	if q.Limit == 0 {
 		return p.append(nil, q), nil
 	}
-	err := l.fill(&p, q)
+	err := l.compose(member, &p, q)
 	if errors.Is(err, store.ErrStalePosition) || errors.Is(err, store.ErrTrimmed) || errors.Is(err, store.ErrNotInLog) {
 		return p.append(nil, q), nil
 	}
@@ -69,10 +76,23 @@ func (l *Log) Answer(member wire.Key, q *Request) ([]byte, error) {
 	}
 	p.Found, p.Passes = true, l.passes(p.Entries)
 	p.Covered = l.covered(q.Noted)
-	if q.Span == Summary {
-		p.New, p.Mentions = l.countNew(member, q)
-	}
 	return p.append(nil, q), l.Store.ReadFault()
+}
+
+// compose reads the entries and makes the count that a request asks for.
+func (l *Log) compose(member wire.Key, p *Reply, q *Request) (err error) {
+	switch {
+	case q.Enough > 0 && (q.Span == Newest || q.Span == Before):
+		return l.countBack(member, p, q)
+	case q.Enough > 0 && (q.Span == Summary || q.Span == Further):
+		p.Tally, err = l.tally(member, q)
+	case q.Span == Summary:
+		p.New, p.Mentions, err = l.estimate(member, *q)
+	}
+	if err != nil || q.Span == Further {
+		return err
+	}
+	return l.fill(p, q)
 }
 
 // Confirm returns the encoded Confirmation of some IDs.

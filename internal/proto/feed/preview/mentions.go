@@ -19,7 +19,7 @@ const (
 	indexStep, eagerSteps = 256, 8
 	// reordering is by how many entries two logs of a channel are taken to differ in their order.
 	reordering = 512
-	// The index reaches back over at most maxIndexedEntries entries of the log, and holds about maxIndexedTags tags, which take 1 MB.
+	// The index reaches back over at most maxIndexedEntries entries of the log, and holds about maxIndexedTags tags, which take 1.5 MB.
 	maxIndexedEntries, maxIndexedTags = 1 << 21, 1 << 16
 )
 
@@ -31,9 +31,17 @@ type Mentions struct {
 	Complete bool
 }
 
+func (m Mentions) append(b []byte) []byte { return AppendList(appendFlag(b, m.Complete), m.IDs) }
+
+func readMentions(r *wire.Reader, limit int) Mentions {
+	return Mentions{Complete: r.Byte() == 1, IDs: ReadList(r, limit)}
+}
+
 type indexedTag struct {
 	tag   mention.Tag
 	index uint64
+	// hiddenUnder is the digest of the records under which its message was last found void or erased, or 0.
+	hiddenUnder uint64
 }
 
 // mentionIndex holds the tags of the log's entries after the index from, up to the index to.
@@ -96,75 +104,65 @@ func (x *mentionIndex) backward(log *store.Store) bool {
 func tagsIn(entries []store.Entry) (tags []indexedTag) {
 	for _, e := range entries {
 		for _, tag := range mention.Tags(e.Message) {
-			tags = append(tags, indexedTag{tag, e.Position.Index})
+			tags = append(tags, indexedTag{tag: tag, index: e.Position.Index})
 		}
 	}
 	return tags
 }
 
-// backlogStart returns an index that precedes what a member lacks, which is at least the last so many entries.
+// backlogStart returns an index that precedes the mentions which a member lacks, given one that precedes the records above its Top.
 //
 // A message that was written offline can be lower than the member's log, so the landmarks' places count too. And the member may have
-// read the same messages in another order, so it goes back further. The member drops the mentions that it has.
-func (l *Log) backlogStart(q *Request, lacked int) uint64 {
-	end := l.Store.End().Index
-	start := end - min(end, uint64(lacked))
+// read the same messages in another order, so it goes back further.
+func (l *Log) backlogStart(q *Request, start uint64) uint64 {
 	for _, id := range q.Landmarks {
-		e, found := l.firstEntry(id)
-		if !found {
-			var err error
-			e, err = l.Store.Entry(id) // a message within a bundle
-			found = err == nil
-		}
-		if found {
-			start = min(start, e.Position.Index)
+		if entries, _ := l.Store.RecordEntries(id); len(entries) > 0 && id.Height >= q.Floor {
+			start = min(start, entries[0].Position.Index)
 		}
 	}
 	return max(start-min(start, reordering), l.Store.First().Index)
 }
 
-// mentionsAmong returns a member's mentions in a backlog of at least so many entries.
-func (l *Log) mentionsAmong(member wire.Key, q *Request, lacked int) Mentions {
-	x, after, end := &l.index, l.backlogStart(q, lacked), l.Store.End().Index
+// reach has the index cover the entries that follow one, as far as a request may wait for that, and reports whether it does.
+func (x *mentionIndex) reach(log *store.Store, after uint64) bool {
+	end := log.End().Index
 	if !x.active || x.to > end {
 		*x = mentionIndex{active: true, from: end, to: end, wanted: end}
 	}
 	x.wanted, x.failed = min(x.wanted, after), false
 	for range eagerSteps {
-		if !x.forward(l.Store) && !x.backward(l.Store) {
+		if !x.forward(log) && !x.backward(log) {
 			break
 		}
 	}
-	found, own := Mentions{Complete: x.from <= after && x.to == end}, mention.TagOf(l.Channel, member)
-	read, under := 0, l.walkFrom(l.othersLandmarks(member, q), q.Floor)
-	for _, t := range slices.Backward(x.tags) {
-		if t.index <= after {
-			break
-		}
-		if t.tag != own {
-			continue
-		}
-		e, err := l.Store.EntryAt(t.index)
-		if err == nil && under.provesHad(e.Message.ID, 3*reordering) {
-			continue // it must not take the place of one that the member lacks
-		}
-		if len(found.IDs) == MaxMentions || read == 4*MaxMentions {
-			found.Complete = false
-			break
-		}
-		if read++; err != nil {
-			found.Complete = false
-		} else if !e.Repeat && e.Message.ID.Height >= q.Floor && mention.Names(e.Message, l.Channel, member) && !l.hides(e.Message) {
-			found.IDs = append(found.IDs, e.Message.ID)
-		}
-	}
-	slices.Reverse(found.IDs)
-	return found
+	return x.from <= after && x.to == end
 }
 
-// listed returns the mentions of a backlog that has been read whole, newest first.
-func listed(ids []wire.ID) Mentions {
-	newest := ids[:min(len(ids), MaxMentions)]
-	slices.Reverse(newest)
-	return Mentions{newest, len(ids) <= MaxMentions}
+// addIndexedMentions adds the member's newest mentions in a backlog that is too long to read. It lists those that the member may have.
+func (c *counter) addIndexedMentions(start uint64) {
+	x, after, own := &c.index, c.backlogStart(c.asked, start), mention.TagOf(c.Channel, c.member)
+	c.Mentions.Complete = x.reach(c.Store, after)
+	records, read, above := c.digest(), 0, 0
+	for i := len(x.tags) - 1; i >= 0 && x.tags[i].index > after && above <= MaxMentions; i-- {
+		t := &x.tags[i]
+		if t.tag != own || records != 0 && t.hiddenUnder == records {
+			continue
+		}
+		e, err := c.Store.EntryAt(t.index)
+		if read++; err != nil || read > maxCounted || len(c.Listed) == 4*MaxMentions {
+			c.Mentions.Complete = false
+			return
+		}
+		switch m := e.Message; {
+		case c.hides(m):
+			t.hiddenUnder = records // so that the next request gets further
+		case !c.shows(c.member, e) || !mention.Names(m, c.Channel, c.member):
+		case m.ID.Height > c.asked.Top:
+			c.Mentions.IDs, above = append(c.Mentions.IDs, m.ID), above+1
+		case !c.landmarks.has(m.ID):
+			listed := c.describe(m.Alone())
+			listed.Mentions = true
+			c.Listed = append(c.Listed, listed)
+		}
+	}
 }

@@ -23,7 +23,7 @@ func extend(m *holdingstest.Member, count int, deps ...wire.ID) (ids []wire.ID) 
 
 func logOf(m *holdingstest.Member) *Log { return &Log{Store: m.Store} }
 
-func TestACountIncludesALowMessageThatTheKeeperLoggedEarly(t *testing.T) {
+func TestAnEstimateIncludesALowMessageThatTheKeeperLoggedEarly(t *testing.T) {
 	keeper := holdingstest.New(t)
 	root := extend(keeper, 1)
 	side := extend(keeper, 2, root...)
@@ -31,13 +31,13 @@ func TestACountIncludesALowMessageThatTheKeeperLoggedEarly(t *testing.T) {
 	for _, c := range []struct {
 		landmarks []wire.ID
 		want      int
-	}{{nil, 12}, {main[8:], 2}, {main[5:6], 5}, {[]wire.ID{side[1], main[8]}, 0}, {[]wire.ID{side[0], {Height: 4}}, 10}} {
-		if got, _ := logOf(keeper).countNew(wire.Key{}, &Request{Landmarks: c.landmarks}); got != c.want {
-			t.Errorf("after %v it counts %d, want %d", c.landmarks, got, c.want)
+	}{{nil, 12}, {main[8:], 2}, {main[5:6], 5}, {[]wire.ID{side[1], main[8]}, 0}, {[]wire.ID{side[0], {Height: 4}}, 10}, {[]wire.ID{{Height: 11}}, 0}} {
+		if got, _, err := logOf(keeper).estimate(wire.Key{}, Request{Landmarks: c.landmarks}); got != c.want {
+			t.Errorf("after %v it counts %d, want %d: %v", c.landmarks, got, c.want, err)
 		}
 	}
 	author := keeper.Store.Get(root[0]).Publisher
-	if got, _ := logOf(keeper).countNew(author, &Request{}); got != 0 {
+	if got, _, _ := logOf(keeper).estimate(author, Request{}); got != 0 {
 		t.Errorf("it counts %d of the member's own messages", got)
 	}
 }
@@ -117,8 +117,8 @@ func TestHistoryThatHasFilledAHoleGoesBeforeItsAnswers(t *testing.T) {
 func FuzzNoRequestOrAnswerCausesAPanic(f *testing.F) {
 	keeper := holdingstest.New(f)
 	ids := extend(keeper, 5)
-	for span := range Summary + 1 {
-		q := Request{Span: span, Limit: 3, Position: keeper.Store.End(), ID: ids[2], Landmarks: ids[:1], Noted: ids}
+	for span := range 2 * (Further + 1) {
+		q := Request{Span: span / 2, Enough: int(span % 2), Limit: 3, Position: keeper.Store.End(), ID: ids[2], Landmarks: ids[:1], Noted: ids}
 		answer, _ := logOf(keeper).Answer(wire.Key{}, &q)
 		f.Add(q.Append(nil), answer)
 	}

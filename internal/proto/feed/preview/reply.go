@@ -23,12 +23,14 @@ type State struct {
 	Records uint64
 }
 
-// Top returns the greatest height among the heads.
-func (s *State) Top() uint64 {
-	if len(s.Heads) == 0 {
-		return 0
+// Compare orders logs by how far they have come. The highest heads decide first. A message that was written offline shows only in a lower one.
+func (s *State) Compare(other *State) int {
+	for i := 1; i <= min(len(s.Heads), len(other.Heads)); i++ {
+		if order := cmp.Compare(s.Heads[len(s.Heads)-i].Height, other.Heads[len(other.Heads)-i].Height); order != 0 {
+			return order
+		}
 	}
-	return s.Heads[len(s.Heads)-1].Height
+	return cmp.Compare(len(s.Heads), len(other.Heads))
 }
 
 func (s *State) append(b []byte) []byte {
@@ -49,7 +51,7 @@ func readState(r *wire.Reader) State {
 
 // Reply answers a Request.
 //
-//	state | 1 if it has a page: (a bit for each noted ID | edge | more | new | count, entries | count, sized records | mentions)
+//	state | 1 if it has a page: (a bit for each noted ID | edge | more | new | count, entries | count, sized records | mentions | any tally)
 //	mentions   only in a summary: 1 if complete | count, IDs
 //	entry   position | 1 if late + 2 if a repeat | arrived, in Unix milliseconds | length, the message as a solo bundle
 type Reply struct {
@@ -64,9 +66,11 @@ type Reply struct {
 	// Edge is the position from which to go on in the same direction, and More is true if the log has entries beyond it.
 	Edge store.Position
 	More bool
-	// For a Summary, New counts the messages that the member lacks, and Mentions lists those that mention it.
+	// For a Summary, New counts the messages that the member lacks, and Mentions lists those that mention it. If there is a Tally,
+	// the member's Check fills them in. Otherwise they are the keeper's estimate.
 	New      int
 	Mentions Mentions
+	Tally    *Tally
 	// Passes holds the records that admit the entries' authors to an owned channel.
 	Passes [][]byte
 }
@@ -96,7 +100,10 @@ func (p *Reply) append(b []byte, q *Request) []byte {
 		b = appendSized(b, raw)
 	}
 	if q.Span == Summary {
-		b = AppendList(appendFlag(b, p.Mentions.Complete), p.Mentions.IDs)
+		b = p.Mentions.append(b)
+	}
+	if p.Tally != nil {
+		b = p.Tally.append(b)
 	}
 	return b
 }
@@ -120,7 +127,10 @@ func ReadReply(r *wire.Reader, q *Request) *Reply {
 		p.Passes = append(p.Passes, slices.Clone(r.Sized())) // a stored record must not hold the whole answer
 	}
 	if q.Span == Summary && r.Len() > 0 {
-		p.Mentions = Mentions{Complete: r.Byte() == 1, IDs: ReadList(r, MaxMentions)}
+		p.Mentions = readMentions(r, MaxMentions)
+	}
+	if q.Enough > 0 && r.Len() > 0 {
+		p.Tally = readTally(r)
 	}
 	return p
 }

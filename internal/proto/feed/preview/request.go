@@ -30,6 +30,8 @@ const (
 	ByID
 	// Summary is the newest message that an app would show, and a count of those that the member lacks.
 	Summary
+	// Further goes on with that count, at a keeper that has sent a Tally.
+	Further
 )
 
 // Positioned reports whether only one keeper can answer for the span.
@@ -39,20 +41,27 @@ func (s Span) forward() bool { return s == Oldest || s == After }
 
 // Request asks for a page.
 //
-//	span | limit | if that is not 0: bytes | position, ID, or floor and landmarks | wait | count, IDs (noted)
+//	span | limit | if that is not 0: bytes | position, ID, or floor and landmarks | wait | count, IDs (noted) | tally
+//	tally   nothing, or: enough | top | only to go further: count, IDs (roots), and an ID if there are none
 type Request struct {
 	Span Span
 	// Limit bounds the messages, and Bytes their size. With a Limit of 0 the keeper only describes its log.
 	Limit, Bytes int
 	Position     store.Position
 	ID           wire.ID
-	// For a Summary, the member has all that Landmarks follow, and wants nothing under Floor.
+	// For a Summary, the member has all that Landmarks follow. Under Floor it cannot tell by an ID whether it has had a message.
 	Landmarks []wire.ID
 	Floor     uint64
 	// Wait lets the keeper hold an empty page back for a moment, in case its log grows.
 	Wait bool
 	// Noted holds the heads of earlier previews. The reply says which of them its own heads cover.
 	Noted []wire.ID
+	// Enough, unless 0, asks for a Tally of about so many messages. The member has nothing above the height Top. For Newest and Before,
+	// the tally takes the place of the entries. A keeper of an earlier release sends none.
+	Enough int
+	Top    uint64
+	// A request goes Further from the record ID, or down from Roots, which the member lacks.
+	Roots []wire.ID
 }
 
 // Append encodes q.
@@ -67,16 +76,25 @@ func (q *Request) Append(b []byte) []byte {
 		b = appendPosition(b, q.Position)
 	case ByID:
 		b = wire.AppendID(b, q.ID)
-	case Summary:
+	case Summary, Further:
 		b = AppendList(binary.AppendUvarint(b, q.Floor), q.Landmarks)
 	default:
 	}
-	return AppendList(appendFlag(b, q.Wait), q.Noted)
+	if b = AppendList(appendFlag(b, q.Wait), q.Noted); q.Enough == 0 {
+		return b
+	}
+	if b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Enough)), q.Top); q.Span != Further {
+		return b
+	}
+	if b = AppendList(b, q.Roots); len(q.Roots) > 0 {
+		return b
+	}
+	return wire.AppendID(b, q.ID)
 }
 
 // ReadRequest ignores any fields that follow those that it knows.
 func ReadRequest(r *wire.Reader) (q Request) {
-	q.Span, q.Limit = Span(r.Count(int(Summary))), r.Count(MaxPage)
+	q.Span, q.Limit = Span(r.Count(int(Further))), r.Count(MaxPage)
 	if q.Limit == 0 {
 		return q
 	}
@@ -86,11 +104,20 @@ func ReadRequest(r *wire.Reader) (q Request) {
 		q.Position = readPosition(r)
 	case ByID:
 		q.ID = r.ID()
-	case Summary:
+	case Summary, Further:
 		q.Floor, q.Landmarks = r.Uvarint(), ReadList(r, maxLandmarks)
 	default:
 	}
 	q.Wait, q.Noted = r.Byte() == 1, ReadList(r, MaxIDs)
+	if r.Len() > 0 || q.Span == Further {
+		q.Enough, q.Top = int(min(r.Uvarint(), maxCounted)), min(r.Uvarint(), wire.MaxHeight)
+	}
+	if q.Span != Further {
+		return q
+	}
+	if q.Roots = ReadList(r, maxRoots); len(q.Roots) == 0 {
+		q.ID = r.ID()
+	}
 	return q
 }
 

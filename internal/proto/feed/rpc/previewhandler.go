@@ -83,7 +83,7 @@ func (d *Handler) servePage(now mono.Time, request session.Request, r *wire.Read
 	}
 	answer, err := d.Previews.Answer(request.From(), &q)
 	d.answerPreview(request, answer, err)
-	if q.Span == preview.Summary && d.Previews.Indexing() {
+	if d.Previews.Indexing() {
 		d.due = min(d.due, now.Add(indexPause))
 		d.backend.Touch()
 	}

@@ -13,11 +13,12 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// A query gets one page of a preview, in three steps:
+// A query gets one page of a preview, in up to four steps:
 //
 //  1. It asks all three keepers, and chooses one reply as its source (this file).
 //  2. It verifies the page, and has a second keeper confirm that it has the same messages and heads (previewproof.go).
 //  3. In an owned channel it fetches the records that two keepers have and it lacks (previewproof.go).
+//  4. For a summary it checks the source's count against the member's log (previewcount.go).
 //
 // In a quiet channel two keepers name the same heads and records in the first step, so there is only one round trip.
 
@@ -35,6 +36,8 @@ type Previewer interface {
 	RecordSync() RecordSync
 	// VerifyPage calls done with the messages of some solo bundles, or with nil unless all are genuine.
 	VerifyPage(raws [][]byte, done func(now mono.Time, genuine []*wire.Bundle))
+	// NewCheck begins the check of a summary's count.
+	NewCheck(asked preview.Request) *preview.Check
 	// NewerList is that of a Member.
 	NewerList(at fleet.Keeper)
 }
@@ -59,6 +62,8 @@ type attempt struct {
 	chooseAt mono.Time
 	// source is the seat whose reply is used, or -1.
 	source int
+	// check is nil until a summary has its source.
+	check *preview.Check
 	proving
 	splitting
 }
@@ -108,6 +113,9 @@ func (q *Query) Tick(now mono.Time) (page *preview.Reply, err error) {
 	ready, err := q.choose(now)
 	if ready {
 		ready, err = q.prove(now)
+	}
+	if err == nil && q.source >= 0 {
+		ready = q.checked(now) && ready
 	}
 	if ready {
 		page, err = q.page()
@@ -193,7 +201,9 @@ func (q *Query) chooseHighest(now mono.Time) {
 		if q.shunned[seat] || q.voters[seat].view != q.voters[a].view {
 			continue
 		}
-		if best < 0 || q.replies[seat].Top() > q.replies[best].Top() || q.replies[seat].Top() == q.replies[best].Top() && q.replies[seat].Found {
+		if best < 0 {
+			best = seat
+		} else if ahead := q.replies[seat].Compare(&q.replies[best].State); ahead > 0 || ahead == 0 && q.replies[seat].Found {
 			best = seat
 		}
 	}

@@ -76,6 +76,10 @@ func (f *previewFleet) Failing(server session.Server) bool { return f.keeperAt(s
 func (f *previewFleet) RecordSync() RecordSync             { return nil }
 func (f *previewFleet) NewerList(fleet.Keeper)             {}
 
+func (f *previewFleet) NewCheck(asked preview.Request) *preview.Check {
+	return preview.NewCheck(asked, nil, func(l *preview.Listed) bool { return l.ID != f.chain[0].ID })
+}
+
 func (f *previewFleet) Cancel(call *session.Call) {
 	f.calls = slices.DeleteFunc(f.calls, func(other *session.Call) bool { return other == call })
 }

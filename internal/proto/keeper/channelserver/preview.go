@@ -1,6 +1,7 @@
 package channelserver
 
 import (
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/acl"
 	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/feed/preview"
@@ -19,6 +20,8 @@ func (c *Channel) previews() *preview.Log {
 type previewRecords struct{ *acl.Guard }
 
 func (r previewRecords) Digest() uint64 { return r.RecordSync().Digest() }
+
+func (r previewRecords) Bars(key wire.Key) bool { return r.Roles().Bars(key) }
 
 func (r previewRecords) Hides(h policy.Header) bool {
 	v := r.Judge(h)

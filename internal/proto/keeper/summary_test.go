@@ -1,0 +1,161 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/feed/preview"
+)
+
+func (m member) summary() (summary *preview.Reply) {
+	w := m.phone.w
+	m.Preview(w.now, preview.Request{Span: preview.Summary, Limit: 1}, func(page *preview.Reply, err error) { summary = must(page, err) })
+	w.within(10*time.Second, "the summary", func() bool { return summary != nil })
+	return summary
+}
+
+func (m member) wantSummary(count int, mentions ...wire.ID) {
+	t := m.phone.w.t
+	t.Helper()
+	slices.SortFunc(mentions, wire.ID.Compare)
+	if s := m.summary(); s.New != count || !s.Mentions.Complete || !slices.Equal(s.Mentions.IDs, mentions) {
+		t.Fatalf("the summary counts %d with the mentions %+v, want %d and %v", s.New, s.Mentions, count, mentions)
+	}
+}
+
+func (m member) mention(other member) wire.ID {
+	return must(m.Submit(m.phone.w.now, "", []byte("look"), []wire.Key{wire.KeyOf(other.phone.key)})).ID
+}
+
+// upload has a paused member hand over its messages, up to one.
+func (m member) upload(last wire.ID) {
+	m.pause(false)
+	m.phone.w.within(time.Minute, "the keeping", func() bool { return m.Kept(last) })
+	m.pause(true)
+	m.phone.w.run(time.Second)
+}
+
+func TestASummaryCountsWhatTheLogLacks(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range hardLogs {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTrio(t)
+			prepare(c)
+			c.bob.wantSummary(0)
+			mention := c.ann.mention(c.bob)
+			c.ann.say(2)
+			c.bob.wantSummary(3, mention)
+			c.ann.say(700)
+			c.bob.wantSummary(703, mention)
+		})
+	}
+}
+
+func TestASummaryCountsMessagesThatWereWrittenOffline(t *testing.T) {
+	t.Parallel()
+	for name, getAhead := range map[string]func(c *trio){
+		"he has read on": func(c *trio) { c.bob.catchUp() },
+		"he has skipped": func(c *trio) { c.bob.skip(); c.bob.catchUp() },
+		"he joins from now": func(c *trio) {
+			c.run(time.Minute)
+			c.bob = fleetClientOf(c.ann, engine.Settings{FromNow: true})
+			c.bob.catchUp()
+		},
+		"he has trimmed it all": func(c *trio) {
+			c.bob.catchUp()
+			c.bob.Amend(func(s *engine.Settings) { s.RetainAge = time.Second }, func(err error) { must(0, err) })
+			c.bob.pause(false)
+			c.within(5*time.Minute, "the trimming", func() bool { return c.bob.First() == c.bob.End() })
+			c.bob.pause(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTrio(t)
+			c.ann.say(300)
+			c.cy.catchUp()
+			for range 4 {
+				c.ann.say(300)
+			}
+			getAhead(&c)
+			c.bob.wantSummary(0)
+			first := c.cy.mention(c.bob)
+			last := c.cy.write(79)[78]
+			c.cy.upload(last)
+			c.bob.wantSummary(80, first)
+			second := c.ann.mention(c.bob)
+			c.ann.say(9)
+			c.bob.wantSummary(90, first, second)
+			c.ann.say(600)
+			c.bob.wantSummary(690, first, second)
+		})
+	}
+}
+
+func TestASummaryCountsNoneOfManyHeadsThatTheLogHas(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	var phones []member
+	for range 24 {
+		phones = append(phones, c.attached(1))
+	}
+	c.run(time.Second)
+	for _, m := range append(phones, c.ann) {
+		m.pause(true)
+	}
+	for i, m := range phones {
+		if m.upload(m.send("me")); i == 21 {
+			c.bob.catchUp()
+		}
+	}
+	if heads := c.bob.Status().Heads; heads < 20 {
+		t.Fatalf("he has only %d heads", heads)
+	}
+	c.bob.wantSummary(2)
+}
+
+func TestASummaryCountsWhatASkipHasSparedForAPreview(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob, ids := w.sleeperWithBacklog()
+	ann.bulk()
+	shown := false
+	bob.beginPreview(ids[3], func() { shown = true })
+	w.within(time.Second, "the preview", func() bool { return shown })
+	bob.skip()
+	count, had := bob.summary().New, bob.End().Index
+	bob.catchUp()
+	if brought := int(bob.End().Index - had); count != brought || !bob.Holds(ids[3]) {
+		t.Errorf("the summary counts %d, and the Sync brings %d", count, brought)
+	}
+}
+
+func TestASummaryLooksPastVoidSpam(t *testing.T) {
+	t.Parallel()
+	for _, later := range []int{1, 300} {
+		w := newOwnedWorld(t)
+		bob, spammer := w.sleeper(), w.enter(w.newNode())
+		mention := w.mod.mention(bob)
+		w.mod.say(later)
+		w.mod.pause(true)
+		for range 2200 {
+			spammer.mention(bob)
+		}
+		spammer.say(1)
+		if s := bob.summary(); s.New != later+2202 || s.Mentions.Complete {
+			t.Fatalf("before the ban the summary counts %d, and lists all mentions: %v", s.New, s.Mentions.Complete)
+		}
+		w.setRole(wire.KeyOf(spammer.phone.key), record.None) // the moderator has seen none of the spam, so all of it is void
+		w.mod.catchUp()
+		bob.summary()
+		s := bob.summary()
+		if !s.Mentions.Complete || !slices.Equal(s.Mentions.IDs, []wire.ID{mention}) || later == 1 && s.New != 2 {
+			t.Errorf("with %d further messages the summary counts %d, with the mentions %+v", later, s.New, s.Mentions)
+		}
+	}
+}
