@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"kestrel.example/skein/internal/base/each"
 	"kestrel.example/skein/internal/base/mono"
@@ -182,69 +181,4 @@ func (c *Channel) SkipToNow(ctx context.Context) error {
 // it lacks. Zero means never, which is the default.
 func SkipBehind(messages int) JoinOption {
 	return func(s *engine.Settings) { s.SkipBehind = messages }
-}
-
-// Summary is what a list of channels shows of one.
-type Summary struct {
-	Channel ChannelID
-	// New counts the messages of other authors that a keeper has and this node's log lacks, without repeats and void or erased ones.
-	// Over 100 it may be an estimate. Add the messages in the log that the user has not read.
-	New int
-	// Mentions holds the newest of those messages that mention this node's key, oldest first. [Preview.Message] fetches one.
-	Mentions []ID
-	// MoreMentions is true if there may be others: there are over [MaxSummaryMentions], or the keeper has not read the whole
-	// backlog yet. It goes on reading, so ask again in a moment.
-	MoreMentions bool
-	// Newest is the last message to show, as a [Preview] gives it, or nil. It is never void or erased.
-	Newest *Message
-	// Err says why the channel has no summary, as a preview would. The other fields are then zero, but for Channel.
-	Err error
-}
-
-// summaryLookBack is how many messages a summary tries in place of one that turns out to be void or erased.
-const summaryLookBack = 50
-
-// Summary asks the keepers what is new in the channel, and fetches only its newest message.
-func (c *Channel) Summary(ctx context.Context) (Summary, error) {
-	s := Summary{Channel: c.ID()}
-	reply, err := c.fetchPreview(ctx, preview.Request{Span: preview.Summary, Limit: 1})
-	if err != nil {
-		s.Err = err
-		return s, err
-	}
-	hidden := func(m Message) bool { return m.Void || m.Erased }
-	newest := c.mark(each.Map(reply.Entries, c.entry))
-	if len(newest) > 0 && hidden(newest[0]) { // its keeper had yet to hear of the ban or the redaction
-		if newest, err = c.Preview().Before(ctx, newest[0].Position, summaryLookBack); err != nil {
-			s.Err = err
-			return s, err
-		}
-	}
-	if newest = slices.DeleteFunc(newest, hidden); len(newest) > 0 {
-		s.Newest = &newest[len(newest)-1]
-	}
-	s.New, s.MoreMentions = reply.New, !reply.Mentions.Complete
-	for _, id := range reply.Mentions.IDs {
-		s.Mentions = append(s.Mentions, ID(id))
-	}
-	return s, nil
-}
-
-// Summaries returns the [Channel.Summary] of each of [Node.Channels], in that order. It asks for all at once, even while the node
-// sleeps. One channel's failure is in its Err, so set a deadline: a channel whose keepers are down holds the call until then.
-// The call itself fails only with [ErrClosed].
-func (n *Node) Summaries(ctx context.Context) ([]Summary, error) {
-	channels := n.Channels()
-	summaries := make([]Summary, len(channels))
-	var asking sync.WaitGroup
-	for i, c := range channels {
-		asking.Go(func() { summaries[i], _ = c.Summary(ctx) })
-	}
-	asking.Wait()
-	n.driver.Mu.Lock()
-	defer n.driver.Mu.Unlock()
-	if n.driver.Closed {
-		return nil, ErrClosed
-	}
-	return summaries, nil
 }

@@ -155,10 +155,12 @@ func (found *finding) pause(l lookup, now time.Time, rarest time.Duration) time.
 // needs returns the names that the node needs now, and the longest pause between look-ups of one that does not work.
 func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 	var introducers []directory.Introducer
-	var asleep, connecting, offline, unresolved bool
+	var asleep, connecting, calling, offline, unresolved bool
 	f.driver.Step(func(e *engine.Node, _ mono.Time) {
 		introducers, asleep, offline = e.Directory.All(), e.Asleep(), e.Alone()
 		connecting = slices.ContainsFunc(e.Channels(), (*engine.Channel).Awake)
+		called, _ := e.Called()
+		calling = len(called) > 0
 		unresolved = slices.ContainsFunc(introducers, func(in directory.Introducer) bool { return in.Doubted && len(e.Directory.Addrs(in.Name)) == 0 })
 	})
 	if unresolved && connecting { // DNS may be blocked as well
@@ -171,7 +173,7 @@ func (f *finder) needs() (lookups []lookup, rarest time.Duration) {
 			lookups = append(lookups, f.introducer(in, host, port))
 		}
 	}
-	if s, ok := f.driver.socket.conn.(*udp.Socket); ok && s.NeedsNAT64() && connecting {
+	if s, ok := f.driver.socket.conn.(translating); ok && s.NeedsNAT64() && (connecting || calling) { // a sleeping node calls keepers too
 		lookups = append(lookups, nat64Prefix(s, offline))
 	}
 	if f.advertise != nil && !asleep {
@@ -192,7 +194,13 @@ func (f *finder) introducer(in directory.Introducer, host string, port uint16) l
 	return lookup{what: "an introducer", name: in.Name, host: host, every: lookupEvery, doubted: doubted, use: use}
 }
 
-func nat64Prefix(s *udp.Socket, offline bool) lookup {
+// translating is a socket that may reach IPv4 through NAT64, as a [udp.Socket] does.
+type translating interface {
+	NeedsNAT64() bool
+	LearnNAT64(addrs []netip.Addr) bool
+}
+
+func nat64Prefix(s translating, offline bool) lookup {
 	use := func(ips []netip.Addr) error {
 		if !s.LearnNAT64(ips) {
 			return errors.New("the answer shows no prefix")

@@ -28,6 +28,7 @@ const (
 	BadEndpoint
 	TooManyDevices
 	NotSubscribed
+	Dismissed
 )
 
 var refusals = [...]string{
@@ -45,6 +46,7 @@ var refusals = [...]string{
 	BadEndpoint:     "the endpoint is not at the fleet's push gateway, or the fleet has none",
 	TooManyDevices:  "16 other devices with this key have subscribed",
 	NotSubscribed:   "the keeper has no subscription of this device",
+	Dismissed:       "the channel's moderators have banned this fleet, so wake the channel, which may have another by now",
 }
 
 func (r Refusal) Error() string {

@@ -3,6 +3,7 @@ package udp
 import (
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // NAT64Name has only IPv4 addresses, so its IPv6 ones give away the network's NAT64 prefix (RFC 7050).
@@ -15,6 +16,8 @@ type nat64 struct {
 	prefix netip.Prefix
 	// active is true while the host has no route of its own to IPv4.
 	active bool
+	// usedAt is when a packet last went that way.
+	usedAt time.Time
 }
 
 func translatable(ip netip.Addr) bool { return ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() }

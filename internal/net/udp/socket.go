@@ -20,9 +20,12 @@ const bufferSize = 4 << 20
 // rebindEvery spaces the tries to replace a socket.
 const rebindEvery = time.Second
 
+// nat64Pause is how long a pause is for OnNAT64.
+const nat64Pause = time.Second
+
 // Socket has the methods of [net.UDPConn] that a node uses. One goroutine may read.
 type Socket struct {
-	// OnNAT64, if set before the first write, is called when IPv4 starts to go through NAT64. It must not block.
+	// OnNAT64, if set before the first write, is called when IPv4 goes through NAT64, at first and after each pause. It must not block.
 	OnNAT64 func()
 
 	local net.Addr
@@ -165,14 +168,13 @@ func (s *Socket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error)
 	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
 	err := s.write(data, to)
 	if translatable(to.Addr()) {
-		wasActive := s.nat64.active
 		if err == nil {
-			s.nat64.active = false
+			s.nat64.active, s.nat64.usedAt = false, time.Time{}
 		} else if unroutable(err) && s.write(data, s.nat64.outward(to)) == nil {
-			err, s.nat64.active = nil, true
-		}
-		if s.nat64.active && !wasActive && s.OnNAT64 != nil {
-			s.OnNAT64()
+			if time.Since(s.nat64.usedAt) >= nat64Pause && s.OnNAT64 != nil {
+				s.OnNAT64()
+			}
+			err, s.nat64.active, s.nat64.usedAt = nil, true, time.Now()
 		}
 	}
 	if err != nil {

@@ -81,7 +81,7 @@ func TestNAT64PrefixesOfEveryLength(t *testing.T) {
 		{"2001:db8:122:344::192.0.0.170", "2001:db8:122:344::192.0.2.33"},
 		{"192.0.0.170", "64:ff9b::192.0.2.33"},
 	} {
-		s := Socket{nat64: nat64{wellKnownPrefix, true}}
+		s := Socket{nat64: nat64{prefix: wellKnownPrefix, active: true}}
 		answer := netip.MustParseAddr(test[0])
 		if learnt := s.LearnNAT64([]netip.Addr{answer}); learnt != answer.Is6() || s.LearnNAT64(nil) {
 			t.Errorf("%s shows a prefix: %v", answer, learnt)

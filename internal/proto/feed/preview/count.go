@@ -161,9 +161,9 @@ func (c *counter) enqueue(ids []wire.ID) {
 
 // list lists the queue. It also looks at each ID that the member is likely to lack, and queues its cites, until the queue has so many IDs.
 func (c *counter) list(limit int, likely func(wire.ID) bool) error {
-	for i := 0; i < len(c.queue); i++ {
-		id := c.queue[i]
-		if c.landmarks.has(id) {
+	for next := 0; next < len(c.queue); { // the queue grows
+		id := c.queue[next]
+		if next++; c.landmarks.has(id) {
 			continue
 		}
 		open := len(c.queue) >= limit || !likely(id)

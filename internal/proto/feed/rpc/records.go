@@ -46,8 +46,10 @@ type recording struct {
 	// stored holds the digest of the member's records that each keeper is known to have on disk.
 	stored records
 	// own is the member's digest as of the last answer, or 0.
-	own      uint64
-	question *session.Call
+	own uint64
+	// bansUnder is the digest under which the member has asked the questions that keepers have answered with a ban.
+	bansUnder uint64
+	question  *session.Call
 	// download is nil unless the question is a read of long records.
 	download *download
 	askAt    mono.Time
@@ -149,15 +151,10 @@ func (v *Client) tickRecords(now mono.Time) {
 		return
 	}
 	v.show(now, recordSync.Credentials())
+	v.forgetOldBans(recordSync.Digest())
 	if v.own != recordSync.Digest() { // the app has signed one, or a neighbour has sent it
 		if v.talk.given, v.talk.counter = false, nil; v.own != 0 && v.current {
 			v.want(now)
-		}
-		for _, r := range v.rounds {
-			r.forgetBans()
-		}
-		if v.deposit != nil {
-			v.deposit.forgetBans()
 		}
 	}
 	v.own = recordSync.Digest()
@@ -183,6 +180,23 @@ func (v *Client) tickRecords(now mono.Time) {
 			v.talk = talk{seat: seat, named: named}
 		}
 		v.askRecords(now, recordSync)
+	}
+}
+
+// forgetOldBans drops the refusals that the client has stored, once it has other records.
+func (v *Client) forgetOldBans(digest uint64) {
+	if v.bansUnder == digest {
+		return
+	}
+	v.bansUnder = digest
+	for _, r := range v.rounds {
+		r.forgetBans()
+	}
+	if v.deposit != nil {
+		v.deposit.forgetBans()
+	}
+	if v.fill != nil {
+		v.fill.forgetBans()
 	}
 }
 
