@@ -25,7 +25,7 @@ def case(net):
         writer = Tab(browser).join(ann.invite())
         writer.js(WRITE, round), sleep(1 + random.random())
         browser.cdp("Network.clearBrowserCache", writer.session)
-        site.down = "control" not in sys.argv
+        site.down, site.refused = "control" not in sys.argv, 0
         leader.crash(), sleep(3)
         site.down = False
         writer.js("(window.stop = true, writing)"), writer.js("channel.send('end').then(({ id }) => channel.waitKept(id))")
@@ -33,7 +33,7 @@ def case(net):
         ann.ok("POST", "/sync", timeout=40), leader.close(), writer.close()
         if twice := [text for text, count in collections.Counter(ann.texts()).items() if count > 1 and text != "end"]:
             return False, f"in round {round}, after {failures} sends failed with start_failed, Ann got {twice} twice, with no mark"
-        if not failures and "control" not in sys.argv:
+        if not site.refused and "control" not in sys.argv:
             raise RuntimeError("no takeover failed")
     return True, "Ann got each message once"
 
