@@ -19,7 +19,7 @@ import (
 func (n *node) sendUnanswered(ann *Member, before ...string) tab {
 	var back, dropped atomic.Bool
 	b := openTab(n.t, n.tunnel(func(r *http.Response) error {
-		paged := strings.HasSuffix(r.Request.URL.Path, "/messages") || strings.HasSuffix(r.Request.URL.Path, "/outbox")
+		paged := strings.HasSuffix(r.Request.URL.Path, "/messages") || strings.HasSuffix(r.Request.URL.Path, "/pending")
 		if paged && !back.Load() {
 			if r.Request.Method == http.MethodPost {
 				dropped.Store(true)
