@@ -26,14 +26,14 @@ func NewCopy(fsys disk.FS) *Copy { return &Copy{fs: fsys} }
 
 // AddChannel adds an open channel, given the images of its frozen store.
 func (c *Copy) AddChannel(id wire.ChannelID, images []store.Image) error {
-	err := errors.Join(c.addSettings(id), c.require(channelFile(id, settingsExt)), c.add(channelFile(id, neighboursExt)), c.add(recordFiles(id)...))
+	err := errors.Join(c.addSettings(id), c.require(channelFile(id, settingsExt)), c.addBeside(id))
 	c.images = append(c.images, images...)
 	return err
 }
 
 // AddAside adds a channel that could not be opened, with whatever its store's files hold.
 func (c *Copy) AddAside(id wire.ChannelID) error {
-	if err := errors.Join(c.addSettings(id), c.add(channelFile(id, neighboursExt)), c.add(recordFiles(id)...)); err != nil {
+	if err := errors.Join(c.addSettings(id), c.addBeside(id)); err != nil {
 		return err
 	}
 	names, err := c.fs.List(storeDir(id))
@@ -41,6 +41,14 @@ func (c *Copy) AddAside(id wire.ChannelID) error {
 		c.images = append(c.images, store.Image{Name: path.Join(storeDir(id), name), Size: -1})
 	}
 	return err
+}
+
+// addBeside adds the small files that a channel has beside its settings.
+func (c *Copy) addBeside(id wire.ChannelID) error {
+	if note := LoadMemberListNote(c.fs, id); note != nil {
+		c.images = append(c.images, store.SmallImage(channelFile(id, memberListExt), note))
+	}
+	return errors.Join(c.add(channelFile(id, neighboursExt)), c.add(recordFiles(id)...))
 }
 
 // AddNode adds the files that belong to no channel, the key last.
