@@ -110,11 +110,12 @@ func (c *Channel) previewedGaps(previewed []wire.ID) []store.SkipMarker {
 		under = max(under, w.SkipUnder)
 	}
 	gaps := slices.DeleteFunc(slices.Clone(previewed), func(id wire.ID) bool { return id.Height >= under || c.store.Reason(id) == store.Previewed })
-	if slices.SortFunc(gaps, wire.ID.Compare); len(gaps) == 0 {
+	if len(gaps) == 0 {
 		return nil
 	}
+	gaps = slices.Compact(slices.SortedFunc(slices.Values(gaps), wire.ID.Compare))
 	// The cuts of those skips need not cover what they follow.
-	return []store.SkipMarker{{Reason: store.Previewed, Gaps: slices.Compact(gaps), LateUnder: gaps[len(gaps)-1].Height}}
+	return []store.SkipMarker{{Reason: store.Previewed, Gaps: gaps, LateUnder: gaps[len(gaps)-1].Height}}
 }
 
 // spareFromSkip has the messages of a page fetched that a skip would leave out, if that has yet to take effect.
