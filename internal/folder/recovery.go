@@ -66,3 +66,8 @@ type Written struct {
 	Height uint64 `json:"height"`
 	Date   uint64 `json:"date,omitempty"`
 }
+
+// MayFollow reports whether m may have been written earlier. One that is higher and has no date passes for later.
+func (w Written) MayFollow(m *wire.Message) bool {
+	return m.ID.Height <= w.Height || m.Date != 0 && m.Date < w.Date
+}

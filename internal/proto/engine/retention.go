@@ -47,6 +47,7 @@ func (c *Channel) trim() {
 	c.node.shareBudget(now)
 	t.EndSparing(now, c.settings.RetainAge)
 	hold := t.Hold(now, end, c.oldestUnconfirmed())
+	hold.Keep = append(hold.Keep, c.returned.Lowest(history.HeldMessages)...) // the outbox has no copy of those
 	if c.limited() && c.node.keeper == nil {
 		hold.UpTo = max(hold.UpTo, c.addUpReading(end))
 	}

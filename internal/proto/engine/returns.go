@@ -23,6 +23,13 @@ func (c *Channel) openReturning() {
 	c.returns = recovery.NewReturns(c.now(), (*recoverer)(c), c.store, &c.settings.Membership, c.returned)
 }
 
+// boundReturns follows a recovery. It also follows a start, since a folder of release 0fe3b940 has no such bound.
+func (c *Channel) boundReturns() {
+	if !c.isRecovering() {
+		c.returns.Recovered(folder.Written{Height: c.store.Top(), Date: uint64(c.node.config.Wall().UnixMilli())})
+	}
+}
+
 // noticeOwn starts a recovery if a bundle that has arrived holds a message that this folder sent and has forgotten.
 func (c *Channel) noticeOwn(b *wire.Bundle) {
 	key := c.node.Key()
@@ -97,6 +104,9 @@ func (c *Channel) prepareReturns(b *wire.Bundle) error {
 		if !c.store.Has(m.ID) && c.recovery.Returned(m) {
 			c.emit(Event{Kind: StatusChanged})
 		}
+		if !c.returns.MayBeForgotten(m) {
+			continue
+		}
 		if err := c.returns.Admit(c.now(), m.ID, c.writer.SettingsErr()); err != nil {
 			return err
 		}
@@ -111,6 +121,9 @@ func (c *Channel) tickReturns() {
 	for _, id := range c.returned.Tick(c.now(), c.peers(), c.unreached()) {
 		c.returns.Confirmed(true)
 		c.emit(Event{Kind: Confirmed, ID: id})
+		if c.limited() {
+			c.planUpkeep(0)
+		}
 	}
 	c.returns.Review(c.now())
 	c.needLinks()

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/feed/preview"
 )
 
@@ -126,17 +128,68 @@ func TestAPreviewedHeadThatTheKeepersHaveLostIsStillCited(t *testing.T) {
 func TestAPreviewThatCoversPushedMessagesLetsTheMemberAnswer(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	_, bob, ids := w.sleeperWithBacklog()
-	must(0, bob.NotePushed(ids[10]))
-	must(0, bob.NotePushed(ids[20]))
+	ann, bob, ids := w.sleeperWithBacklog()
+	bob.openPush(ann, ids[10])
+	bob.openPush(ann, ids[20])
 	if _, _, err := bob.Send(w.now, "", []byte("too soon")); err == nil {
 		t.Fatal("a message does not follow the pushes")
 	}
 	bob.previewID(ids[20])
-	must(0, bob.NotePushed(ids[20])) // as when a push comes twice
+	bob.openPush(ann, ids[20]) // as when a push comes twice
 	w.run(100 * time.Millisecond)
 	bob = bob.restart()
 	if _, deps := bob.cites("answer"); !slices.Contains(deps, ids[len(ids)-1]) {
 		t.Errorf("it cites %v", deps)
+	}
+}
+
+// openPush has a member open the push of an author's message.
+func (m member) openPush(author member, id wire.ID) {
+	must(0, m.NotePushed(must(author.Get(id)).Message))
+}
+
+func TestAMessageAfterARejoinFollowsAPushFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob, ids := w.sleeperWithBacklog()
+	bob.openPush(ann, ids[20])
+	bob.throwAway()
+	bob.phone.cutOff = true
+	bob = bob.phone.join(1)
+	w.run(time.Minute)
+	if _, _, err := bob.Send(w.now, "", []byte("reply")); !errors.Is(err, engine.ErrBusy) {
+		t.Errorf("a reply that does not follow the push gets %v", err)
+	}
+}
+
+// Cy's question is lower than all that Bob remembers, and yet new.
+func TestAReplyWaitsForAPushedMessageThatWasWrittenFarBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob, cy := w.attached(1), w.attached(1), w.attached(1)
+	bob.configure(func(s *engine.Settings) { s.RetainBytes = 50_000 })
+	w.sleep(cy)
+	w.onlyCallKeepers()
+	old := ann.keep("old")
+	for range 15 {
+		for range 1000 {
+			ann.send("a")
+		}
+		last := ann.keep("b")
+		w.within(time.Minute, "the news", func() bool { return bob.Holds(last) })
+		w.run(3 * time.Second)
+	}
+	w.sleep(bob)
+	bob.openPush(ann, old)
+	bob.send("he has had that")
+	question := cy.send("question")
+	cy.blinkUntilKept(question)
+	bob.openPush(cy, question)
+	if _, _, err := bob.Send(w.now, "", []byte("reply")); !errors.Is(err, engine.ErrBusy) {
+		t.Fatalf("a reply that does not follow the push gets %v", err)
+	}
+	bob.glance()
+	if bob.send("reply"); !bob.Holds(question) {
+		t.Error("the reply does not follow the question")
 	}
 }

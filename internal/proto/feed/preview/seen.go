@@ -75,17 +75,20 @@ func (s *Seen) Note(page *Reply) (done func(error), wait bool) {
 		}
 		uncited := slices.DeleteFunc(heads, func(id wire.ID) bool { return slices.Contains(s.cited, id) })
 		s.heads = ascending(append(slices.DeleteFunc(s.heads, covers), uncited...))
-		if slices.ContainsFunc(s.settings.Pushed, covers) {
-			s.amend(func(settings *folder.Settings) {
-				settings.Pushed = slices.DeleteFunc(slices.Clone(settings.Pushed), covers)
-			})
-		}
+		s.dropPushed(covers)
 	}, wait
 }
 
 // pushed returns the messages that the app has had in pushes, and for which its next one waits. A page that covers them ends that wait.
 func (s *Seen) pushed() []wire.ID {
 	return slices.DeleteFunc(slices.Clone(s.settings.Pushed), func(id wire.ID) bool { return !s.lacks(id) })
+}
+
+func (s *Seen) dropPushed(followed func(wire.ID) bool) {
+	if slices.ContainsFunc(s.settings.Pushed, followed) {
+		rest := slices.DeleteFunc(slices.Clone(s.settings.Pushed), followed)
+		s.amend(func(settings *folder.Settings) { settings.Pushed = rest })
+	}
 }
 
 func (s *Seen) lacks(id wire.ID) bool { return !s.log.Has(id) && !s.log.GivenUp(id) }
@@ -144,8 +147,10 @@ func (s *Seen) Saved(b *wire.Bundle) {
 	}
 }
 
-// Committed drops the heads that have served their purpose. Once retention had made the log forget one, it would seem to be lacking again.
+// Committed drops the heads and the pushed messages that have served their purpose. Once retention had made the log forget one, it would
+// seem to be lacking again.
 func (s *Seen) Committed() {
+	s.dropPushed(s.log.Had)
 	s.dropSpared()
 	sent := len(s.cited) > 0 && len(s.log.Outbox()) == 0
 	if sent {

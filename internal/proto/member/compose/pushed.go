@@ -26,6 +26,7 @@ func (c *Composer) WithPushed(id wire.ID) (pushed []wire.ID, room bool) {
 	return pushed, len(pushed) <= maxPushed
 }
 
+// followsAnyway does not go by height. A message that was written offline may be lower than all that the member remembers.
 func (c *Composer) followsAnyway(id wire.ID) bool {
-	return c.Store.Logged(id) || c.Store.Lookup(id) == store.Forgotten || c.Store.GivenUp(id) || c.Store.MayHaveTrimmed(id)
+	return c.Store.Logged(id) || c.Store.Lookup(id) == store.Forgotten || c.Store.GivenUp(id)
 }

@@ -58,6 +58,12 @@ func (r *Returned) After(after wire.ID, limit int, get func(wire.ID) *wire.Bundl
 	return messages
 }
 
+// Lowest returns up to limit of those that can still be confirmed.
+func (r *Returned) Lowest(limit int) []wire.ID {
+	ids := slices.DeleteFunc(r.IDs(), func(id wire.ID) bool { return r.refused[id] })
+	return ids[:min(limit, len(ids))]
+}
+
 // Asking reports whether any message is being asked about, or has yet to be.
 func (r *Returned) Asking() bool { return len(r.all) > len(r.unheld) }
 

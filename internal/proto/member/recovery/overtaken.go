@@ -22,12 +22,10 @@ func (m *Machine) Wrote(w folder.Written) {
 }
 
 // Returned takes a message under the member's key that enters its log for the first time, and that it does not remember
-// saving. It reports whether a message that was written since has overtaken it. One that is higher and has no date passes
-// for another device's.
+// saving. It reports whether a message that was written since has overtaken it.
 func (m *Machine) Returned(message *wire.Message) bool {
 	s, id := m.stored, message.ID
-	earlier := id.Height <= s.Written.Height || message.Date != 0 && message.Date < s.Written.Date
-	if !earlier || slices.Contains(s.Overtaken, id) || slices.Contains(s.Follows, id) {
+	if !s.Written.MayFollow(message) || slices.Contains(s.Overtaken, id) || slices.Contains(s.Follows, id) {
 		return false
 	}
 	s.Overtaken = append(slices.Clone(s.Overtaken[max(0, len(s.Overtaken)+1-maxOvertaken):]), id)

@@ -156,7 +156,7 @@ func (m *Machine) Review(now mono.Time) {
 	}
 	m.noteCompared()
 	m.forgoGone()
-	surveying := m.surveyAll(now)
+	surveying := m.surveyAll(now) && !m.hasAllThereIs()
 	if !surveying && m.askedEnough(now) && m.hasKnownMessages() {
 		m.end()
 	} else if !surveying && m.linked() || m.member.Refilling() || now.Sub(m.beganAt) <= catchUpWait {
@@ -169,8 +169,12 @@ func (m *Machine) Review(now mono.Time) {
 func (m *Machine) askedEnough(now mono.Time) bool {
 	r := m.stored.Recovery
 	unsure := !r.KnowsLast || r.Lost > 0 || (r.Cause == folder.CauseRestoredJoin || m.stored.Dropped) && m.linked()
-	return m.compared && m.member.Synced() || r.KnowsLast && m.hasAllInReach() && !m.member.MissesAny() ||
-		!unsure && now.Sub(m.beganAt) >= catchUpWait
+	return m.compared && m.member.Synced() || m.hasAllThereIs() || !unsure && now.Sub(m.beganAt) >= catchUpWait
+}
+
+// hasAllThereIs reports whether a member that knows its last message has all that any member can give it.
+func (m *Machine) hasAllThereIs() bool {
+	return m.stored.Recovery.KnowsLast && m.hasAllInReach() && !m.member.MissesAny()
 }
 
 // hasAllInReach stands in for a comparison while a message is missing, since none ends then.
@@ -206,7 +210,7 @@ func (m *Machine) GiveUp() {
 // SetKnowsLast says whether the member may take the last message that it knows of for its last.
 func (m *Machine) SetKnowsLast(knows bool) {
 	if m.running() {
-		m.stored.Recovery.KnowsLast = knows
+		m.stored.Recovery.KnowsLast, m.stored.Dropped = knows, m.stored.Dropped && !knows
 		m.member.Store()
 	}
 }

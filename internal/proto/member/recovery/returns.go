@@ -79,8 +79,27 @@ func (r *Returns) looking() bool { return r.stored.Returns.After != nil }
 // that has left had no unconfirmed messages unless it dropped them.
 func (r *Returns) Expect(cause folder.Cause) {
 	if cause != folder.CauseLog && (cause != folder.CauseRejoined || r.stored.Dropped) {
+		r.stored.Returns.Before = folder.Written{}
 		r.look()
 	}
+}
+
+// Recovered takes the top of the log and the time, while no recovery is running. The folder can have forgotten nothing later than the first of those.
+func (r *Returns) Recovered(at folder.Written) {
+	if returns := &r.stored.Returns; returns.Expected && returns.Before == (folder.Written{}) {
+		returns.Before = at
+		r.author.Store()
+	}
+}
+
+// MayBeForgotten reports whether a message under the member's key is old enough to be this folder's, and not just another device's.
+func (r *Returns) MayBeForgotten(m *wire.Message) bool {
+	before := r.stored.Returns.Before
+	return before == folder.Written{} || before.MayFollow(m)
+}
+
+func (r *Returns) hasReturned(m *wire.Message) bool {
+	return r.author.HasReturned(m) && r.MayBeForgotten(m)
 }
 
 // look stores where the log ends, so that a restart finds the messages that return from here on.
@@ -127,7 +146,7 @@ func (r *Returns) Review(now mono.Time) {
 	}
 	goesOn := looking && (r.stored.Recovery.Running() || r.last != wire.ID{} && r.author.Unsynced(r.last) || r.holds > 0 || now < r.lookUntil)
 	if r.changed || looking != goesOn {
-		r.stored.Returns, r.changed = folder.Returns{Expected: true, Unheld: r.receipts.IDs()}, false
+		r.stored.Returns, r.changed = folder.Returns{Expected: true, Before: r.stored.Returns.Before, Unheld: r.receipts.IDs()}, false
 		if goesOn {
 			r.stored.Returns.After = new(r.lookedTo)
 		}
@@ -145,7 +164,7 @@ func (r *Returns) read(now mono.Time) bool {
 		switch {
 		case len(entries) > 0:
 			for _, e := range entries {
-				if r.lookedTo = e.Position; r.author.HasReturned(e.Message) {
+				if r.lookedTo = e.Position; r.hasReturned(e.Message) {
 					r.receipts.Add(now, []wire.ID{e.Message.ID})
 					r.changed = true
 				}
@@ -168,5 +187,5 @@ func (r *Returns) LacksReceipts(id wire.ID) bool {
 		return r.receipts.Has(id)
 	}
 	e, err := r.log.Entry(id)
-	return err == nil && e.Position.Index > r.lookedTo.Index && r.author.HasReturned(e.Message)
+	return err == nil && e.Position.Index > r.lookedTo.Index && r.hasReturned(e.Message)
 }

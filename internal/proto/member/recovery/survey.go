@@ -10,8 +10,9 @@ import (
 	"kestrel.example/skein/internal/net/link"
 )
 
-// A member that does not know its last message surveys the others, since any may be the only holder. It waits for
-// each member that it knows, however long that takes, unless that has left. The members that it cannot know get a time.
+// A member that does not know its last message, or has dropped an unconfirmed one as it left, surveys the others, since any may be
+// the only holder. It waits for each member that it knows, however long that takes, unless that has left.
+// The members that it cannot know get a time.
 
 const (
 	// surveyTime is that time, spent linked. A member that the folder has never heard of dials it within 37.5 s.
@@ -31,6 +32,10 @@ type survey struct {
 }
 
 func (m *Machine) linked() bool { return len(m.member.Linked()) > 0 }
+
+func (m *Machine) surveys() bool {
+	return m.running() && (!m.stored.Recovery.KnowsLast || m.stored.Dropped)
+}
 
 // surveyAll counts the time, and dials or asks whoever has yet to answer. It reports whether the recovery must go on for that.
 func (m *Machine) surveyAll(now mono.Time) bool {
@@ -76,7 +81,7 @@ func (m *Machine) wasPutBack() bool {
 // who has joined since, and a member of a crowd knows only some.
 func (m *Machine) awaitsStrangers() bool {
 	r := m.stored.Recovery
-	return r.Running() && !r.KnowsLast && r.Surveyed < surveyTime && (r.Cause == folder.CauseBackup || m.member.IsCrowd())
+	return m.surveys() && r.Surveyed < surveyTime && (r.Cause == folder.CauseBackup || m.member.IsCrowd())
 }
 
 // countTime adds the time since it was last called, if the member was linked and running. The sum is stored ever
@@ -98,7 +103,7 @@ func (m *Machine) countTime(now mono.Time) {
 // answers of a sample prove nothing.
 func (m *Machine) Unanswered() (linked []link.MemberID, absent []link.Contact) {
 	r := m.stored.Recovery
-	if !r.Running() || r.KnowsLast || m.member.IsCrowd() {
+	if !m.surveys() || m.member.IsCrowd() {
 		return nil, nil
 	}
 	absent = m.member.Absent()
@@ -122,7 +127,7 @@ func (m *Machine) noteCompared() {
 }
 
 func (m *Machine) wantsAnswerOf(id link.MemberID) bool {
-	return m.running() && !m.stored.Recovery.KnowsLast && !slices.Contains(m.stored.Recovery.Compared, id)
+	return m.surveys() && !slices.Contains(m.stored.Recovery.Compared, id)
 }
 
 func (m *Machine) noteAnswer(id link.MemberID) {
