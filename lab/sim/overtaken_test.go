@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // reportsOvertaken expects the status to list these messages, also after a restart.
@@ -37,10 +38,16 @@ func TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported(t *testing.
 		holder.kill()
 		ann.restore(backup)
 		bob.restart()
-		bob.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "cancel that"))
+		later := ann.sayWhenFree(surveyTime+2*recoveryWait, "cancel that")
+		bob.hears(time.Minute, later)
 		ann.reportsOvertaken()
 		holder.restart()
 		ann.hears(3*time.Minute, forgotten...)
+		bob.hears(time.Minute, forgotten...)
+		entry, err := bob.channel.Get(forgotten[0])
+		s.expect(err == nil, "Bob's log has the forgotten message: %v", err)
+		inOrder := slices.Index(bob.log, forgotten[0]) < slices.Index(bob.log, later)
+		unmet.Bound(t, inOrder || entry.Late, "Bob reads the forgotten message first: %v, or marked late: %v; want one of the two", inOrder, entry.Late)
 		ann.reportsOvertaken(forgotten...)
 	}
 }

@@ -31,7 +31,7 @@ func (c *Channel) checkOrder(answered []wire.ID) error {
 
 // NotePushed makes new messages wait for one that the app is to get in a push. The next commit stores that.
 func (c *Channel) NotePushed(m *wire.Message) error {
-	if c.seen.Shown(m.ID) || c.watermark.Recalls(m) {
+	if c.seen.Shown(m.ID) || c.store.Recalls(m) {
 		return nil
 	}
 	pushed, room := c.composer.WithPushed(m.ID)

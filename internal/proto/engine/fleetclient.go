@@ -103,6 +103,11 @@ func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 	if b := v.fleetClient.NextUnkept(); b != nil {
 		return []*wire.Bundle{b}, true
 	}
+	if id, some := v.returned.Next(); some {
+		if b := v.Bundle(id); b != nil {
+			return []*wire.Bundle{b}, true
+		}
+	}
 	return nil, false
 }
 
@@ -111,6 +116,9 @@ func (v *visited) Kept(b *wire.Bundle, from uint64) {
 	c.notePublished(b.Covers)
 	c.outbox.Kept(c.now(), b.ID, from)
 	c.fleetClient.Kept(b, from)
+	if c.returned.Kept(c.now(), b.ID) {
+		c.confirmedAgain(b.ID)
+	}
 	c.emit(Event{Kind: Kept, ID: b.ID})
 }
 

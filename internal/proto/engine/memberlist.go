@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -122,4 +124,14 @@ func (e *membershipHost) Interest(id wire.ID, head bool) membership.Interest {
 	return membership.InterestOf(e.store, id, head, e.watermark.Wants(id))
 }
 
-func (e *membershipHost) Fetch(from *mesh.Peer, id wire.ID) { (*Channel)(e).heldBy(from, id) }
+func (e *membershipHost) Fetch(from *mesh.Peer, id wire.ID) {
+	c := (*Channel)(e)
+	c.storeOffered(c.held.WithOffered(id))
+	c.heldBy(from, id)
+}
+
+func (c *Channel) storeOffered(ids []wire.ID) {
+	if !slices.Equal(ids, c.settings.Offered) {
+		c.amend(func(s *Settings) { s.Offered = ids })
+	}
+}

@@ -119,12 +119,17 @@ func (c *Channel) tickReturns() {
 		return
 	}
 	for _, id := range c.returned.Tick(c.now(), c.peers(), c.unreached()) {
-		c.returns.Confirmed(true)
-		c.emit(Event{Kind: Confirmed, ID: id})
-		if c.limited() {
-			c.planUpkeep(0)
-		}
+		c.confirmedAgain(id)
 	}
 	c.returns.Review(c.now())
 	c.needLinks()
+}
+
+// confirmedAgain takes a message that has returned, once it has receipts from neighbours or from keepers.
+func (c *Channel) confirmedAgain(id wire.ID) {
+	c.returns.Confirmed(true)
+	c.emit(Event{Kind: Confirmed, ID: id})
+	if c.limited() {
+		c.planUpkeep(0)
+	}
 }

@@ -18,6 +18,11 @@ func Audit(now mono.Time, config Config, list *fleet.List, id wire.ID) *QuorumCa
 	return newQuorumCall(now, config, list, &audit{id: id, until: now.Add(patience)})
 }
 
+// VerifyKept is Audit for a caller that needs proof. It succeeds only once two keepers have the message.
+func VerifyKept(now mono.Time, config Config, list *fleet.List, id wire.ID) *QuorumCall {
+	return newQuorumCall(now, config, list, &audit{id: id, until: mono.Never})
+}
+
 func (a *audit) request(int) (kind, []byte) {
 	return kindDeposit, slip{id: a.id, explicit: true}.append(nil)
 }

@@ -28,6 +28,8 @@ type kept struct {
 	newest wire.ID
 	// inquired holds further messages that the app waits for, and answered the latest answers.
 	inquired, answered []wire.ID
+	// verifying holds those that the member no longer has, as after a join from now. It can only ask about them.
+	verifying []wire.ID
 	// storedAt is when the settings were last written for that, and moved is true if they have changed since.
 	storedAt mono.Time
 	moved    bool
@@ -64,14 +66,28 @@ func (g *Client) inOwnChain(b *wire.Bundle) bool {
 	return b.Solo() && b.Messages[0].SentBy(g.config.Self, g.config.Settings.Mark) && !slices.Contains(g.config.Settings.Bypassed, b.ID)
 }
 
-// Inquire has the keepers get a message of the log, and reports whether that is anything new.
+// Inquire has the keepers get a message, and reports whether that is anything new.
 func (g *Client) Inquire(id wire.ID) bool {
 	k := &g.kept
-	if g.IsKept(id) || slices.Contains(k.inquired, id) || len(k.inquired) == maxInquired {
+	if g.IsKept(id) || slices.Contains(k.inquired, id) || slices.Contains(k.verifying, id) || len(k.inquired)+len(k.verifying) == maxInquired {
 		return false
 	}
-	k.inquired = append(k.inquired, id)
+	if g.member.Bundle(id) != nil {
+		k.inquired = append(k.inquired, id)
+		return true
+	}
+	k.verifying = append(k.verifying, id)
+	g.start(rpc.VerifyKept(g.member.Now(), g.member.Calls(), g.member.Client().List(), id), func(err error) {
+		if k.verifying = slices.DeleteFunc(k.verifying, func(other wire.ID) bool { return other == id }); err == nil {
+			k.answer(id)
+			g.member.StatusChanged()
+		}
+	})
 	return true
+}
+
+func (k *kept) answer(id wire.ID) {
+	k.answered = append(k.answered[max(0, len(k.answered)+1-maxInquired):], id)
 }
 
 // NextUnkept returns the message to bring the keepers once the outbox has none, or nil.
@@ -105,7 +121,7 @@ func (g *Client) Kept(b *wire.Bundle, from uint64) {
 	case b.Solo() && b.Publisher == g.config.Self:
 		stored.Kept, k.moved = stored.Kept.WithApart(b.ID), true
 	default:
-		k.answered = append(k.answered[max(0, len(k.answered)+1-maxInquired):], b.ID)
+		k.answer(b.ID)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/causal"
 	"kestrel.example/skein/internal/proto/member/outbox"
+	"kestrel.example/skein/internal/proto/member/recovery"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -125,7 +126,8 @@ func (h *Holdings) HeadsUnder(height uint64) []wire.ID {
 	return slices.SortedFunc(slices.Values(slices.Concat(heads, h.graph.HeadsUnder(math.MaxUint64), h.store.RemnantHeads())), wire.ID.Compare)
 }
 
-// LastParked returns the last parked message of each of an author's chains, ascending. It reads all that is parked.
+// LastParked returns what a recovering author must get beside the heads of the log, ascending: the last parked message of each of
+// its chains, and what leavers have yet to hand on. It reads all that is parked.
 func (h *Holdings) LastParked(author wire.Key) []wire.ID {
 	last := map[wire.Chain]wire.ID{}
 	for _, m := range h.graph.Blocked(math.MaxUint64, math.MaxInt) {
@@ -133,5 +135,5 @@ func (h *Holdings) LastParked(author wire.Key) []wire.ID {
 			last[m.Chain()] = m.ID
 		}
 	}
-	return slices.SortedFunc(maps.Values(last), wire.ID.Compare)
+	return recovery.Highest(math.MaxInt, slices.Collect(maps.Values(last)), h.StillOffered())
 }

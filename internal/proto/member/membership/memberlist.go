@@ -132,12 +132,17 @@ func (l *list) becomeCrowd() {
 	}
 }
 
-// reached notes that a member answers at an address. Whoever had that address before does not any more.
+// reached notes that a member answers at an address. Whoever had that address before does not any more, and has probably been wiped.
+// That does not follow if the member is known from another address, as when two leases are swapped.
 func (l *list) reached(id link.MemberID, addr netip.AddrPort) {
+	known := l.find(id)
+	moved := known != nil && known.Addr.IsValid() && known.Addr != addr
 	for i := range l.Members {
 		switch e := &l.Members[i]; {
 		case e.ID == id:
 			e.Addr, l.unsaved = addr, l.unsaved || e.Addr != addr
+		case e.Addr == addr && moved:
+			e.Addr = netip.AddrPort{}
 		case e.Addr == addr:
 			e.Addr, e.Tenure = netip.AddrPort{}, max(e.Tenure, frame.Replaced)
 			l.changed()

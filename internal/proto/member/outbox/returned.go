@@ -64,6 +64,31 @@ func (r *Returned) Lowest(limit int) []wire.ID {
 	return ids[:min(limit, len(ids))]
 }
 
+// Next returns the one that the keepers are to be asked about next.
+func (r *Returned) Next() (id wire.ID, some bool) {
+	switch {
+	case len(r.batch.apart) > 0:
+		return r.batch.apart[len(r.batch.apart)-1].id, true
+	case len(r.queued) > 0:
+		return r.queued[len(r.queued)-1], true
+	}
+	return id, false
+}
+
+// Kept takes the word of two keepers, and reports whether that has confirmed a message.
+func (r *Returned) Kept(now mono.Time, id wire.ID) bool {
+	if !r.all[id] {
+		return false
+	}
+	delete(r.all, id)
+	delete(r.refused, id)
+	is := func(other wire.ID) bool { return other == id }
+	r.queued, r.unheld = slices.DeleteFunc(r.queued, is), slices.DeleteFunc(r.unheld, is)
+	r.batch.apart = slices.DeleteFunc(r.batch.apart, func(e *entry) bool { return e.id == id })
+	r.batch.messages, r.batch.due = len(r.batch.apart), now
+	return true
+}
+
 // Asking reports whether any message is being asked about, or has yet to be.
 func (r *Returned) Asking() bool { return len(r.all) > len(r.unheld) }
 
