@@ -5,4 +5,4 @@
 - **Cause.** Only neighbours' receipts counted for such messages, and two of those need ten seconds of one run.
 - **Fix.** The member also asks its keepers about them, after its outbox. Two keepers confirm one, as they do any message.
 - **Tests.** `TestTwoKeepersConfirmAMessageThatHasReturned` fails without the fix. The case is `restores/returned_messages_confirm_in_short_runs`.
-- **Cost.** One round trip for each message that neighbours have not confirmed first. The progress is stored only once all are confirmed.
+- **Cost.** One round trip for each message that neighbours have not confirmed first.

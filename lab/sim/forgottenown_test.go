@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 )
 
@@ -56,4 +58,23 @@ func TestRetentionKeepsAReturnedMessageUntilItIsConfirmed(t *testing.T) {
 	people[2].restart()
 	people[2].hears(time.Minute, ids...)
 	s.within(2*time.Minute, fmt.Sprint("she trims ", ids[0], " once it is confirmed"), func() bool { return !ann.channel.Holds(ids[0]) })
+}
+
+func TestConfirmationOfAReturnedMessageOutlastsAPowerLossWhileOthersWait(t *testing.T) {
+	t.Parallel()
+	s, people, ids := forgotten(t, 200, (*person).archive)
+	ann := people[0]
+	ann.hears(5*time.Second, ids...)
+	people[2].restart()
+	people[3].restart()
+	unconfirmed := func(id wire.ID) bool { return ann.state(id) != engine.StateConfirmed }
+	s.within(time.Minute, "the first are confirmed", func() bool { return !unconfirmed(ids[len(ids)-1]) })
+	confirmed := slices.DeleteFunc(slices.Clone(ids), unconfirmed)
+	s.expect(len(confirmed) < len(ids), "others still wait")
+	s.cut(ann)
+	ann.losePower()
+	ann.restart()
+	s.expect(ann.allAre(engine.StateConfirmed, confirmed...)(), "those stay confirmed")
+	s.heal()
+	s.within(2*time.Minute, "the rest follow", ann.allAre(engine.StateConfirmed, ids...))
 }

@@ -116,9 +116,7 @@ func (v *visited) Kept(b *wire.Bundle, from uint64) {
 	c.notePublished(b.Covers)
 	c.outbox.Kept(c.now(), b.ID, from)
 	c.fleetClient.Kept(b, from)
-	if c.returned.Kept(c.now(), b.ID) {
-		c.confirmedAgain(b.ID)
-	}
+	c.returned.Kept(c.now(), b.ID)
 	c.emit(Event{Kind: Kept, ID: b.ID})
 }
 

@@ -118,17 +118,16 @@ func (c *Channel) tickReturns() {
 	if c.returned.Deadline() > c.now() {
 		return
 	}
-	for _, id := range c.returned.Tick(c.now(), c.peers(), c.unreached()) {
-		c.confirmedAgain(id)
-	}
+	c.returned.Tick(c.now(), c.peers(), c.unreached())
 	c.returns.Review(c.now())
 	c.needLinks()
 }
 
-// confirmedAgain takes a message that has returned, once it has receipts from neighbours or from keepers.
-func (c *Channel) confirmedAgain(id wire.ID) {
-	c.returns.Confirmed(true)
-	c.emit(Event{Kind: Confirmed, ID: id})
+func (r *recoverer) ConfirmedAgain(ids []wire.ID) {
+	c := (*Channel)(r)
+	for _, id := range ids {
+		c.emit(Event{Kind: Confirmed, ID: id})
+	}
 	if c.limited() {
 		c.planUpkeep(0)
 	}

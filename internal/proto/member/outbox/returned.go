@@ -23,9 +23,12 @@ type Returned struct {
 	queued, unheld []wire.ID
 	retryAt        mono.Time
 	retryGap       time.Duration
-	all            map[wire.ID]bool
+	// all is false for those that are confirmed.
+	all map[wire.ID]bool
 	// refused holds those that every neighbour had given up when it was last asked.
 	refused map[wire.ID]bool
+	// confirmed holds those that have their receipts, in that order. They count as waiting until Release, so that a restart takes no confirmation back.
+	confirmed []wire.ID
 }
 
 // NewReturned returns an empty set.
@@ -33,11 +36,36 @@ func NewReturned(out pace.Sender, log Log) *Returned {
 	return &Returned{batch: New(out, log, wire.FolderMark{}), all: map[wire.ID]bool{}, refused: map[wire.ID]bool{}}
 }
 
-// Has reports whether id waits for receipts.
-func (r *Returned) Has(id wire.ID) bool { return r.all[id] }
+// Has reports whether id waits.
+func (r *Returned) Has(id wire.ID) bool {
+	_, has := r.all[id]
+	return has
+}
 
 // IDs returns all that wait, ascending.
 func (r *Returned) IDs() []wire.ID { return slices.SortedFunc(maps.Keys(r.all), wire.ID.Compare) }
+
+// Unconfirmed is IDs without those that only wait for Release.
+func (r *Returned) Unconfirmed() []wire.ID {
+	return slices.DeleteFunc(r.IDs(), func(id wire.ID) bool { return !r.all[id] })
+}
+
+// Confirmed counts the others.
+func (r *Returned) Confirmed() int { return len(r.confirmed) }
+
+// Release removes and returns the first count of them.
+func (r *Returned) Release(count int) (ids []wire.ID) {
+	ids, r.confirmed = r.confirmed[:count], r.confirmed[count:]
+	for _, id := range ids {
+		delete(r.all, id)
+	}
+	return ids
+}
+
+func (r *Returned) confirm(id wire.ID) {
+	r.all[id], r.confirmed = false, append(r.confirmed, id)
+	delete(r.refused, id)
+}
 
 // Len counts them.
 func (r *Returned) Len() int { return len(r.all) }
@@ -75,22 +103,20 @@ func (r *Returned) Next() (id wire.ID, some bool) {
 	return id, false
 }
 
-// Kept takes the word of two keepers, and reports whether that has confirmed a message.
-func (r *Returned) Kept(now mono.Time, id wire.ID) bool {
+// Kept takes the word of two keepers, which confirms a message.
+func (r *Returned) Kept(now mono.Time, id wire.ID) {
 	if !r.all[id] {
-		return false
+		return
 	}
-	delete(r.all, id)
-	delete(r.refused, id)
+	r.confirm(id)
 	is := func(other wire.ID) bool { return other == id }
 	r.queued, r.unheld = slices.DeleteFunc(r.queued, is), slices.DeleteFunc(r.unheld, is)
 	r.batch.apart = slices.DeleteFunc(r.batch.apart, func(e *entry) bool { return e.id == id })
 	r.batch.messages, r.batch.due = len(r.batch.apart), now
-	return true
 }
 
 // Asking reports whether any message is being asked about, or has yet to be.
-func (r *Returned) Asking() bool { return len(r.all) > len(r.unheld) }
+func (r *Returned) Asking() bool { return len(r.all) > len(r.unheld)+len(r.confirmed) }
 
 // Queued counts the messages that wait for their batch.
 func (r *Returned) Queued() int { return len(r.queued) }
@@ -98,7 +124,7 @@ func (r *Returned) Queued() int { return len(r.queued) }
 // Add takes messages in the order of the log.
 func (r *Returned) Add(now mono.Time, ids []wire.ID) {
 	for _, id := range ids {
-		if !r.all[id] {
+		if !r.Has(id) {
 			r.all[id], r.queued, r.batch.due = true, append(r.queued, id), now
 		}
 	}
@@ -129,20 +155,17 @@ func (r *Returned) Witnesses(peers []*mesh.Peer) int { return r.batch.Witnesses(
 // Deadline returns when Tick is next due.
 func (r *Returned) Deadline() mono.Time { return r.batch.due }
 
-// Tick removes and returns the messages that are confirmed, by the outbox's rule, and asks about the rest.
-func (r *Returned) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) (confirmed []wire.ID) {
+// Tick confirms messages by the outbox's rule, and asks about the rest.
+func (r *Returned) Tick(now mono.Time, peers []*mesh.Peer, unreached bool) {
 	o := r.batch
-	confirmed = o.Tick(now, peers, unreached).Messages
-	for _, id := range confirmed {
-		delete(r.all, id)
-		delete(r.refused, id)
+	for _, id := range o.Tick(now, peers, unreached).Messages {
+		r.confirm(id)
 	}
 	if len(peers) > 0 {
 		r.setAside(now, peers)
 		r.nextBatch(now)
 	}
 	o.messages = len(o.apart)
-	return confirmed
 }
 
 // setAside takes the messages that no neighbour has out of the batch.

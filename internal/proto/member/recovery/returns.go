@@ -21,6 +21,8 @@ const (
 	returnsQueued = 10_000
 	// returnsLinger is how long the settings keep their position for a message that is about to return.
 	returnsLinger = 5 * time.Second
+	// pausePerReturn spaces the writes of the settings by the length of the list that they hold: a second for a full queue.
+	pausePerReturn = time.Second / returnsQueued
 )
 
 // ErrHeld keeps a message that returns out of the log, until the settings on disk would have a restart find it.
@@ -44,6 +46,8 @@ type Author interface {
 	HasReturned(*wire.Message) bool
 	// Unsynced reports whether id is in the log and not yet on disk.
 	Unsynced(id wire.ID) bool
+	// ConfirmedAgain takes the messages whose confirmation is on disk.
+	ConfirmedAgain([]wire.ID)
 }
 
 // Returns finds such messages in the log, and has receipts collected for them.
@@ -61,6 +65,9 @@ type Returns struct {
 	lookUntil mono.Time
 	// changed is true if messages have returned or been confirmed since the settings were last brought up to date.
 	changed bool
+	// storing counts the confirmations that wait for a commit. Further ones are stored at storeAt, or once no message is being asked about.
+	storing int
+	storeAt mono.Time
 }
 
 // NewReturns goes on from what is stored.
@@ -134,23 +141,36 @@ func (r *Returns) Admit(now mono.Time, id wire.ID, settingsErr error) error {
 	return settingsErr
 }
 
-// Confirmed notes that an own message has its receipts, be it one that has returned or one from the outbox.
-func (r *Returns) Confirmed(returned bool) { r.changed = r.changed || returned || r.looking() }
+// OutboxConfirmed notes that a message has left the outbox, so that a restart must not take it for one that has returned.
+func (r *Returns) OutboxConfirmed() { r.changed = r.changed || r.looking() }
 
-// Review takes up the messages that have returned. Once none is being asked about, it stores what is left, so that a
+// Review takes up the messages that have returned, and stores which are left. Only then is the app told of the others, so that a
 // restart does not take a confirmation back.
 func (r *Returns) Review(now mono.Time) {
 	looking := r.looking()
-	if looking && !r.read(now) || r.receipts.Asking() {
+	unread := looking && !r.read(now)
+	confirmed := r.receipts.Confirmed() - r.storing
+	if busy := unread || r.receipts.Asking(); busy && confirmed == 0 {
+		return
+	} else if busy && now < r.storeAt {
+		r.author.ReviewIn(r.storeAt.Sub(now))
 		return
 	}
-	goesOn := looking && (r.stored.Recovery.Running() || r.last != wire.ID{} && r.author.Unsynced(r.last) || r.holds > 0 || now < r.lookUntil)
-	if r.changed || looking != goesOn {
-		r.stored.Returns, r.changed = folder.Returns{Expected: true, Before: r.stored.Returns.Before, Unheld: r.receipts.IDs()}, false
-		if goesOn {
-			r.stored.Returns.After = new(r.lookedTo)
-		}
-		r.author.Store()
+	goesOn := looking && (unread || r.stored.Recovery.Running() || r.last != wire.ID{} && r.author.Unsynced(r.last) || r.holds > 0 || now < r.lookUntil)
+	if !r.changed && confirmed == 0 && looking == goesOn {
+		return
+	}
+	r.stored.Returns, r.changed = folder.Returns{Expected: true, Before: r.stored.Returns.Before, Unheld: r.receipts.Unconfirmed()}, false
+	if goesOn {
+		r.stored.Returns.After = new(r.lookedTo)
+	}
+	r.author.Store()
+	if confirmed > 0 {
+		r.storing, r.storeAt = r.storing+confirmed, now.Add(time.Duration(r.receipts.Len())*pausePerReturn)
+		r.author.AfterCommit(func(mono.Time) {
+			r.storing -= confirmed
+			r.author.ConfirmedAgain(r.receipts.Release(confirmed))
+		})
 	}
 }
 

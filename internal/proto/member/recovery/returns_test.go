@@ -39,6 +39,7 @@ func (a *author) ReviewIn(time.Duration)           {}
 func (a *author) AfterCommit(done func(mono.Time)) { a.waiting = append(a.waiting, done) }
 func (a *author) HasReturned(m *wire.Message) bool { return m.ID.Height%2 == 0 }
 func (a *author) Unsynced(wire.ID) bool            { return false }
+func (a *author) ConfirmedAgain([]wire.ID)         {}
 func (a *author) First() store.Position            { return store.Position{} }
 func (a *author) End() store.Position              { return store.Position{Index: a.entries} }
 
