@@ -117,6 +117,19 @@ func TestALeaverNeedsNoBacklogForItsConfirmedAnswer(t *testing.T) {
 	w.within(30*time.Second, "the departure", func() bool { return len(bob.phone.Channels()) == 0 })
 }
 
+func TestALeaverWhosePreviewHasExpiredLeaves(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob := trimmingKeepers(w)
+	ann.configure(func(s *engine.Settings) { s.RetainBytes = 100_000 })
+	ann.keep("old")
+	ann.pushOut(bob.summarise())
+	bob.answer()
+	w.hold = nil
+	bob.Depart(w.now)
+	w.within(20*time.Second, "the departure", func() bool { return len(bob.phone.Channels()) == 0 })
+}
+
 func TestALeaverHandsOnAConfirmedAnswerThatTheKeepersHaveLost(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
