@@ -122,8 +122,10 @@ func TestALeaverWhosePreviewHasExpiredLeaves(t *testing.T) {
 	w := newWorld(t)
 	ann, bob := trimmingKeepers(w)
 	ann.configure(func(s *engine.Settings) { s.RetainBytes = 100_000 })
-	ann.keep("old")
+	old := ann.keep("old")
 	ann.pushOut(bob.summarise())
+	w.within(time.Minute, "Ann's trimming", func() bool { return !ann.Holds(old) })
+	w.run(time.Minute)
 	bob.answer()
 	w.hold = nil
 	bob.Depart(w.now)
