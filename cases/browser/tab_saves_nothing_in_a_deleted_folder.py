@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """The node runs in a tab in the background. The site's data is cleared, and the app loads at once in a second tab, as after "clear and reload" or a Clear-Site-Data header.
-The user goes back to the first tab, and writes while offline. This is tried up to four times, since both must happen within two seconds. With `control` the second tab loads 4 s later.
+The user goes back to the first tab, and writes while offline. Both must happen within two seconds, which a busy machine may miss.
+So in the last two of four rounds the first tab shows a dialog meanwhile. With `control` the second tab loads 4 s later.
 Right (docs/browser.md): once the folder is deleted, every call fails with `storage_lost` within seconds, before anything more is called saved."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -26,10 +27,16 @@ def case(net):
         second = Tab(browser)
         browser.cdp("Target.activateTarget", targetId=second.target), sleep(6)
         first.js(AFTER_A_LOOK)
+        if dialog := round > 2 and "control" not in sys.argv:
+            first.cdp("Page.enable"), first.js("void setTimeout(alert)")
+            if not until(lambda: any(e["method"] == "Page.javascriptDialogOpening" and e["sessionId"] == first.session for e in browser.events), 5):
+                raise RuntimeError("no dialog opened")
         second.cdp("Storage.clearDataForOrigin", origin=SITE, storageTypes="all")
         sleep(4 * ("control" in sys.argv))
         second.load()
         opened = second.js("outcome(start(), 8000)").partition(":")[0]
+        if dialog:
+            first.cdp("Page.handleJavaScriptDialog", accept=True)
         site.line.down = True
         site.line.cut(), sleep(10)
         browser.cdp("Target.activateTarget", targetId=first.target)
