@@ -16,6 +16,9 @@ const (
 	firstGrowth, leastGrowth, mostGrowth = 2.0, 1.0 / 32, 1.0
 	// From fastGrowth on, a window that overfills the line does so within a round trip.
 	fastGrowth = 0.25
+	// A small window that has lost over overflowLoss has overfilled a thin line. Tripling it again would lose most of a short wake,
+	// so it starts again at fastGrowth.
+	overflowLoss = 0.3
 	// While the queue stands, the window is at most overshoot times what the measured rate needs.
 	overshoot = 1.15
 	// The bonus is what the line delivers in bonusTime, up to mostBonus cells.
@@ -102,8 +105,12 @@ func (r *Reader) SetFloor(cells int) { r.window.floor = float64(cells) }
 // resume restarts the window if it has been idle.
 func (w *window) resume(now mono.Time) {
 	if now.Sub(w.activeAt) > idleTime+4*w.round() {
+		growth := firstGrowth
+		if w.size < firstWindow && w.loss.recent > overflowLoss {
+			growth = fastGrowth
+		}
 		w.loss.restart()
-		*w = window{size: max(min(max(w.size, leastWindow), restartWindow), w.floor), floor: w.floor, growth: firstGrowth, drainAt: now.Add(drainEvery), loss: w.loss}
+		*w = window{size: max(min(max(w.size, leastWindow), restartWindow), w.floor), floor: w.floor, growth: growth, drainAt: now.Add(drainEvery), loss: w.loss}
 	}
 	w.activeAt = now
 }

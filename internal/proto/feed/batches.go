@@ -31,8 +31,12 @@ type Intake struct {
 	// total counts the bytes of all reads, and arrived meters them. The channels of a node take turns on its line.
 	total   int
 	arrived flow.Meter
+	// heardAt is when the last of them came.
+	heardAt mono.Time
 	// slowAt is when a follower's batch last took over slowBatch, or 0.
 	slowAt mono.Time
+	// Pace outlasts the process.
+	Pace Pace
 }
 
 // Room returns how many more bytes the node's reads may bring.

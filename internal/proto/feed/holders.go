@@ -32,6 +32,8 @@ type holder struct {
 	// It is not asked before restUntil. Busy is true if that is because it has said so.
 	restUntil mono.Time
 	busy      bool
+	// leftAt is when the reader last left it for being silent or slow, or 0.
+	leftAt mono.Time
 	// turnedAway counts how often it has said so since it last sent bytes.
 	turnedAway int
 	// refusals counts those since it named its heads. Once it is dismissed, it is not asked for news until it names them again.
@@ -49,6 +51,9 @@ type holder struct {
 // Named takes the heads of a keeper, in ascending order. The reader goes on to get those that the member lacks.
 func (r *Reader) Named(now mono.Time, keeper fleet.Keeper, heads []wire.ID) {
 	h := r.keeper(keeper)
+	if h.askAt == 0 && r.config.Intake.Pace.Avoids(h.Key) {
+		h.restUntil = max(h.restUntil, now.Add(r.config.Sessions.Trip()+firstPause)) // by then the others have answered too
+	}
 	if h.askAt <= now {
 		h.askAt = now.Add(r.config.Sessions.Trip())
 	}
@@ -135,12 +140,16 @@ func (r *Reader) isNew(h *holder, id wire.ID) bool {
 	return !h.asked[id] && (!r.config.Denied(id) || !slices.ContainsFunc(r.keepers, triedAlike))
 }
 
+// hasNews reports whether a keeper answers, and may have something that the member lacks.
+func (r *Reader) hasNews(h *holder, gaps []wire.ID) bool {
+	return !h.dismissed && !r.failing(h) && slices.ContainsFunc(r.wantsOf(h, gaps), func(id wire.ID) bool { return r.isNew(h, id) })
+}
+
 // choose returns the keeper to read from next, or nil. Waits is true if there is one that cannot be asked yet, and busy
 // if one of those has said that it is busy.
 func (r *Reader) choose(now mono.Time, gaps []wire.ID) (next *holder, waits, busy bool) {
 	for _, h := range r.keepers {
-		hasNews := slices.ContainsFunc(r.wantsOf(h, gaps), func(id wire.ID) bool { return r.isNew(h, id) })
-		if !hasNews || h.dismissed || r.failing(h) {
+		if !r.hasNews(h, gaps) {
 			continue
 		}
 		readyAt := h.restUntil
@@ -178,8 +187,6 @@ const (
 	maxRefusals = 4
 	// refusedRest is for how long a keeper that has refused is not followed.
 	refusedRest = 2 * time.Second
-	// A holder that sends nothing for slowHolder loses its slices.
-	slowHolder = 2 * time.Second
 )
 
 // refused ends a read that its holder has refused, or has filled with nonsense.

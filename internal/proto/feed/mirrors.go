@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,11 +19,6 @@ const (
 	mirrorTries, widenEvery = 3, 15 * time.Second
 	// A mirror that has failed or is full is left alone for shunFor. After maxFailures in a row, all are for directFor.
 	shunFor, maxFailures, directFor = 5 * time.Second, 3, 2 * time.Second
-	// A mirror has failed if its first bytes take over firstBytesWait and four round trips, or its bytes have added nothing to the log for
-	// barrenWait. While they are being verified it has verifySlack times as long.
-	firstBytesWait, barrenWait, verifySlack = 500 * time.Millisecond, 2 * time.Second, 4
-	// A stream that beats has lost its mirror once it has been silent for missedBeats and two round trips.
-	missedBeats = 2 * beatEvery
 	// Two keepers' guides may differ for a moment. So a reader moves to a better mirror at most every moveEvery.
 	moveEvery = time.Second
 	// A reader that has been turned away reads again after fullPause, so that it stays up to date while it links. If the fleet has
@@ -52,10 +46,10 @@ type mirroring struct {
 	// failures counts the reads from mirrors that have failed in a row. No mirror is asked before directUntil.
 	failures    int
 	directUntil mono.Time
-	// grownAt is when a mirror's bytes last added to the log.
+	// grownAt is when a mirror's bytes last added to the log, or to a long bundle that it lacks.
 	grownAt mono.Time
-	// silence is missedBeats while the present stream beats, and otherwise 0.
-	silence time.Duration
+	// beats is true while the present stream does.
+	beats bool
 }
 
 // SetMirrors takes the keepers to read from, best first. The reader moves only if its own has gone, or a better one is new.
@@ -163,12 +157,12 @@ func (r *Reader) toFollow(now mono.Time) *holder {
 
 // noteGrowth follows a batch that has added to the log.
 func (r *Reader) noteGrowth(now mono.Time, d *read) {
-	if d.holder.mirror {
+	if r.silences = 0; d.holder.mirror {
 		r.failures, r.grownAt = 0, now
 	}
 }
 
-// watchMirror ends a read that its keeper has turned away, or whose mirror has failed.
+// watchMirror ends a read that its keeper has turned away, or that should go to another mirror.
 func (r *Reader) watchMirror(now mono.Time) {
 	d := r.read
 	switch {
@@ -188,8 +182,6 @@ func (r *Reader) watchMirror(now mono.Time) {
 	case r.leavesLate(now, d):
 		r.leaveLateAt = now.Add(leaveLateEvery)
 		r.ShunMirror(now)
-	case r.failing(d.holder) || now >= r.failsAt(d):
-		r.ShunMirror(now)
 	}
 }
 
@@ -199,23 +191,6 @@ func (r *Reader) pauseAfterFull(now mono.Time) {
 	}
 	r.turnedPause = max(backoff.Next(r.turnedPause, longestFullPause), fullPause)
 	r.followAt = now.Add(r.turnedPause)
-}
-
-// failsAt returns when a read from a mirror counts as failed, unless it gets further.
-func (r *Reader) failsAt(d *read) mono.Time {
-	since, trip := max(d.openedAt, r.grownAt, cmp.Or(r.behindSince, d.heardAt)), r.config.Sessions.Trip()
-	switch {
-	case r.Late: // the node may only be slow to read its packets
-	case !d.flows && r.config.Intake.Room() > 0:
-		return d.openedAt.Add(firstBytesWait + 4*trip)
-	case r.Verifying() || r.config.Intake.Room() == 0:
-		return since.Add(verifySlack * barrenWait)
-	case r.silence > 0 && d.ended:
-		return min(d.heardAt.Add(r.silence+2*trip), since.Add(barrenWait))
-	case !d.atEnd:
-		return since.Add(barrenWait)
-	}
-	return mono.Never
 }
 
 // ShunMirror leaves the mirror that is being read, since that has not brought what it should. It reports whether there is one.

@@ -197,7 +197,7 @@ func (d *read) takeNote(now mono.Time, content []byte) {
 		d.reader.wake(now)
 	}
 	if note.Kind == NoteBeat && d == d.reader.read {
-		d.reader.silence = time.Duration(flagIf(bytes.Equal(note.Body, []byte{1}), 1)) * missedBeats
+		d.reader.beats = bytes.Equal(note.Body, []byte{1})
 	}
 	if hear := d.reader.config.Note; hear != nil {
 		hear(now, note)

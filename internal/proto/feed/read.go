@@ -32,9 +32,11 @@ type read struct {
 	storeAt mono.Time
 	// heardAt is when it was opened, or last had bytes.
 	heardAt mono.Time
-	// It was opened at openedAt, when the intake's total was totalBefore.
-	openedAt    mono.Time
-	totalBefore int
+	// It was opened at openedAt. Its holder's silence was last excused at excusedAt.
+	openedAt, excusedAt mono.Time
+	// Its rate is taken from the earlier tally, which the later one replaces in time. That was last looked at at judgedAt.
+	earlier, later tally
+	judgedAt       mono.Time
 	// atEnd is true if the last bytes were a frameEnd.
 	atEnd bool
 	// The member has taken all that the server sends under the height reached. Ended is true once it has taken a frameEnd.
@@ -57,12 +59,15 @@ func (d *read) Write(now mono.Time, p []byte) {
 	r := d.reader
 	d.heardAt, d.holder.heardAt, d.atEnd, r.failed = now, now, false, false
 	d.flows, d.holder.turnedAway = true, 0
-	r.config.Intake.total += len(p)
+	r.config.Intake.total, r.config.Intake.heardAt = r.config.Intake.total+len(p), now
 	r.config.Intake.arrived.Add(now, rateMemory, float64(len(p)))
 	err := d.decoder.write(p, func(kind frameKind, content []byte) error { return d.takeFrame(now, kind, content) })
 	if err != nil || !d.leads() && d.slice.bytes > aheadBytes {
 		r.refused(now, d, Refusal{})
 		return
+	}
+	if d.holder.mirror && d.long != (wire.ID{}) && !r.config.Member.Holds(d.long) {
+		r.grownAt = now
 	}
 	if d.atEnd = d.atEnd && !d.decoder.inFrame; d.long != (wire.ID{}) && now >= d.storeAt && r.followed == nil && !r.Late {
 		d.storeAt = now.Add(storeEvery)

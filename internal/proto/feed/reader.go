@@ -55,6 +55,7 @@ type Member interface {
 type Sessions interface {
 	Cancel(call *session.Call)
 	Failing(server session.Server) bool
+	Queued(now mono.Time, server session.Server) bool
 	Trip() time.Duration
 	Line(now mono.Time) transfer.ReaderStats
 }
@@ -124,8 +125,10 @@ type Reader struct {
 
 	// waits is true if some keeper has news and cannot be asked yet, and starved if that is because it is busy.
 	waits, starved bool
-	// failed is true if a keeper has stopped answering during a read, and no bytes have come since.
+	// failed is true if a keeper has stopped answering during a read, or two have been overdue, and no bytes have come since.
 	failed bool
+	// silences counts the deadlines that reads have missed since the log last grew.
+	silences int
 	// behindSince is when the reader last fell behind, or 0 while it is not.
 	behindSince mono.Time
 	// catchesUp is true while the intake counts it as behind.
@@ -170,7 +173,7 @@ func (r *Reader) Pause() {
 // Stop is Pause, and forgets all holders.
 func (r *Reader) Stop() {
 	r.Pause()
-	r.keepers, r.helpers, r.followed, r.followAt, r.failed = nil, nil, nil, 0, false
+	r.keepers, r.helpers, r.followed, r.followAt, r.failed, r.silences = nil, nil, nil, 0, false, 0
 	r.wanted, r.pause, r.replaceAt, r.ancestors, r.keepersTop = nil, 0, 0, 0, 0
 	r.mirroring = mirroring{}
 }
@@ -216,12 +219,13 @@ func (r *Reader) Lag(now mono.Time) time.Duration {
 
 // Stalled reports whether the keepers are busy and the reader knows no helper, or its node's reads have brought only a trickle.
 func (r *Reader) Stalled(now mono.Time) bool {
-	d, intake := r.read, r.config.Intake
-	if d == nil || d.atEnd || d.ended || r.Late || intake.Room() == 0 {
+	d := r.read
+	if d == nil || d.atEnd || d.ended || r.Late || r.config.Intake.Room() == 0 {
 		return r.starved
 	}
-	flowing := now.Sub(d.openedAt) - 2*r.config.Sessions.Trip()
-	return flowing >= stall && float64(intake.total-d.totalBefore) < leastRate/2*flowing.Seconds()
+	rate, over := r.rate(now, d)
+	silence := now.Sub(max(d.openedAt, r.config.Intake.heardAt))
+	return over >= stall && rate < leastRate/2 || silence >= 2*stall+4*r.config.Sessions.Trip()
 }
 
 // Passed reports whether the reads have gone past id. If the member still lacks it, waiting will not bring it.
@@ -249,10 +253,7 @@ func (r *Reader) Tick(now mono.Time) {
 		r.tickSlices(now)
 	}
 	r.watchMirror(now)
-	if d := r.read; d != nil && r.failing(d.holder) {
-		r.failed = !d.holder.helper
-		r.closeRead()
-	}
+	r.watchHolder(now)
 	if d := r.read; d != nil && d.ended && !d.once && r.Interval > 0 && r.followed != nil {
 		r.closeRead()
 		r.followAt = now.Add(r.Interval)
@@ -266,8 +267,8 @@ func (r *Reader) Tick(now mono.Time) {
 	case !r.Verifying() && (d == nil || d.atEnd && !d.once):
 		r.openNext(now)
 	}
-	if d := r.read; d != nil && d.holder.mirror {
-		r.due = min(r.due, r.failsAt(d))
+	if d := r.read; d != nil {
+		r.due = min(r.due, r.overdueAt(now, d))
 	}
 	if r.noteBehind(now, r.Behind()); r.Behind() {
 		r.due = min(r.due, now.Add(checkEvery))
@@ -285,6 +286,9 @@ func (r *Reader) noteBehind(now mono.Time, behind bool) {
 		r.config.Intake.behind++
 	} else if !catchesUp && r.catchesUp {
 		r.config.Intake.behind--
+		if r.config.Intake.behind == 0 && r.read != nil && r.read.atEnd { // the backlog is over
+			r.config.Intake.Pace = Pace{}
+		}
 	}
 	r.catchesUp = catchesUp
 }
@@ -369,12 +373,12 @@ func (r *Reader) open(now mono.Time, h *holder) {
 	q.Once = r.Interval > 0
 	d.atEnd = len(wanted) == 0 && !q.Once // it only follows, and nothing is known to be on its way
 	r.noteRequest(now, h, wanted)
-	r.read, r.last, r.silence, r.Switched = d, h, 0, false
+	r.read, r.last, r.beats, r.Switched = d, h, false, false
 	r.call(now, d, &q)
 }
 
 func (r *Reader) newRead(now mono.Time, h *holder) *read {
-	return &read{reader: r, holder: h, top: r.config.Member.Top(), heardAt: now, openedAt: now, totalBefore: r.config.Intake.total}
+	return &read{reader: r, holder: h, top: r.config.Member.Top(), heardAt: now, openedAt: now, earlier: r.tallyNow(now), later: r.tallyNow(now)}
 }
 
 func (r *Reader) call(now mono.Time, d *read, q *Request) {

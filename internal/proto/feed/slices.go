@@ -37,8 +37,6 @@ const (
 	keepersLead = 32
 	// maxTakeovers is how often a slice may pass from a late holder to an idle one.
 	maxTakeovers = 3
-	// maxDoublings is how often the wait for a slice's silent holder doubles, which is to about a minute.
-	maxDoublings = 5
 	// A keeper that is too busy for a slice is left alone for sliceRest, while there are other holders.
 	sliceRest = 4 * longRest
 )
@@ -137,7 +135,7 @@ func (r *Reader) tickSlices(now mono.Time) {
 			continue
 		}
 		if !r.failing(d.holder) {
-			if !r.isSilent(now, d) {
+			if now < r.overdueAt(now, d) {
 				continue
 			}
 			s.silences++
@@ -163,12 +161,6 @@ func (r *Reader) tickSlices(now mono.Time) {
 		}
 		r.endSlices()
 	}
-}
-
-// isSilent reports whether a slice's holder has long sent nothing. All holders may need that long for it, so each further one gets twice the time.
-func (r *Reader) isSilent(now mono.Time, d *read) bool {
-	patience := max(slowHolder, 2*r.sliceTime()) << min(d.slice.silences, maxDoublings)
-	return !d.atEnd && now.Sub(d.holder.heardAt) >= patience && r.config.Intake.Room() > 0
 }
 
 // repairSlices puts a slice first that asks for what the earlier ones have left out, if the member has had to park
@@ -199,7 +191,7 @@ func (r *Reader) promote(now mono.Time) {
 	d.slice, s.read, d.holder.slices = nil, nil, d.holder.slices-1
 	r.endSlices()
 	r.read, d.holder.asked = d, map[wire.ID]bool{}
-	d.openedAt, d.totalBefore = now, r.config.Intake.total // it is judged from now on
+	d.openedAt, d.earlier, d.later = now, r.tallyNow(now), r.tallyNow(now) // it is judged from now on
 	r.takeNext()
 }
 

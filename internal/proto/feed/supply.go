@@ -38,7 +38,7 @@ func (r *Reader) isSlow(now mono.Time) bool {
 		return false
 	}
 	flowing := min(now.Sub(d.openedAt), r.Lag(now)) - 2*r.config.Sessions.Trip()
-	if flowing < stall || float64(intake.total-d.totalBefore) >= ampleRate*(now.Sub(d.openedAt)-2*r.config.Sessions.Trip()).Seconds() {
+	if rate, _ := r.rate(now, d); flowing < stall || rate >= ampleRate {
 		return false
 	}
 	if d.ended || d.reached >= r.goal() {

@@ -66,8 +66,12 @@ type share struct {
 	receipt
 	// long is true while more than shortDeposit is on its way there.
 	long bool
-	// interrupted is true if the keeper has stopped answering during that. A new session is then no sign that the upload gets anywhere.
+	// interrupted is true if the keeper has stopped answering during that, or has missed its deadline. A new session is then no
+	// sign that the upload gets anywhere.
 	interrupted bool
+	// movedAt is when the upload last got further at a fair pace, and trip is the keeper's last round trip, or 0.
+	movedAt mono.Time
+	trip    time.Duration
 	// ancestors is how many of those of what it lacks it is sent next.
 	ancestors int
 	parts     handing
@@ -147,10 +151,13 @@ func (v *Client) sendAhead(now mono.Time, d *deposit) {
 
 // pursue asks the keepers whose turn has come.
 func (v *Client) pursue(now mono.Time, d *deposit) {
+	first := int(v.Self[0]) % fleet.Seats // it gets what is long
+	if v.Intake.Pace.Avoids(v.keepers[first].Key) {
+		first++
+	}
 	for i := range d.voters {
-		seat := (i + int(v.Self[0])) % fleet.Seats
-		share := &d.shares[seat]
-		share.interrupted = share.long && (share.interrupted || v.failing(seat))
+		seat := (i + first) % fleet.Seats
+		v.watchUpload(now, d, seat)
 		if d.voters[seat].ready(now, &v.channelCaller) {
 			v.askReceipt(now, d, seat)
 		}

@@ -139,6 +139,9 @@ func (v *Client) Denied() []wire.ID { return v.denied }
 
 func (v *Client) has(id wire.ID) bool { return v.member.Holds(id) || v.member.Settled(id) }
 
+// arrives reports whether a read has brought the start of a long bundle. Asked for it by name, all three keepers would send it whole.
+func (v *Client) arrives(id wire.ID) bool { return id == v.member.Thin().Part.ID }
+
 // tickDoubt follows tickReading. A long read may outlast every wake, so what it has left behind is asked for while it runs.
 // That may take half of a look's inquiries.
 func (v *Client) tickDoubt(now mono.Time) {
@@ -162,7 +165,7 @@ func (v *Client) tickDoubt(now mono.Time) {
 	leftOut := func(id wire.ID) bool { return v.reader.Passed(id) || v.calm && v.reader.AskedInVain(id) }
 	if v.reader.Stalled(now) { // busy keepers still deny
 		gaps := v.member.Gaps()
-		leftOut = func(id wire.ID) bool { return among(gaps, id) }
+		leftOut = func(id wire.ID) bool { return among(gaps, id) && !v.arrives(id) }
 	}
 	if len(v.rounds) == 0 && v.LacksUnkept() { // the neighbours are at it, and may be as stuck
 		if v.tickBy(now.Add(checkEvery)); now.Sub(v.doubtedAt) < doubtEvery {
@@ -195,7 +198,7 @@ func (v *Client) doubtLeftovers(now mono.Time) {
 	if v.pastLeftovers || v.doubt != nil || v.putsOffDoubts || !v.member.Fetches() {
 		return
 	}
-	ids := v.awaited(func(id wire.ID) bool { return !among(v.denied, id) })
+	ids := v.awaited(func(id wire.ID) bool { return !among(v.denied, id) && !v.arrives(id) })
 	if ids = ids[:min(len(ids), maxNamed-len(v.denied))]; len(ids) > 0 {
 		v.doubt, v.pastLeftovers = &inquiry{ids: ids}, true
 		v.inquire(now, v.doubt)

@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/proto/feed"
 )
 
 // A page of a deposit is of use only once all of it has reached a keeper. On a thin line that may take longer than any wake. So a
@@ -16,6 +18,8 @@ const (
 	slowPage = 750 * time.Millisecond
 	// Small pages begin at smallestPage bytes, and grow until they have the usual size.
 	smallestPage = 4 << 10
+	// An upload crawls if its round trip is crawlingTrip more than crawlFactor times that to another keeper.
+	crawlingTrip, crawlFactor = 100 * time.Millisecond, 4
 )
 
 // unlessUsual returns the size of a small page, or 0 if it has reached the usual one.
@@ -44,6 +48,31 @@ type uploads struct {
 func (v *Client) resetUploads() {
 	if v.uploads = (uploads{}); v.member.Thin().Up {
 		v.uploads.small = smallestPage
+	}
+}
+
+// watchUpload gives a long page its deadline, which only the acknowledgements of its bytes renew. When that passes, the page goes
+// to another keeper too. So it does if the keeper is far slower than another, which shows that the member's own line is not the cause.
+func (v *Client) watchUpload(now mono.Time, d *deposit, seat int) {
+	s, call := &d.shares[seat], d.voters[seat].call
+	s.trip = cmp.Or(call.Trip(), s.trip)
+	if !s.long {
+		s.interrupted, s.movedAt = false, now
+		return
+	}
+	outpaces := func(other share) bool { return other.trip > 0 && s.trip > crawlingTrip+crawlFactor*other.trip }
+	if call.Uploading() && !slices.ContainsFunc(d.shares[:], outpaces) || v.queued(now, seat) || v.reader.Late {
+		s.movedAt = now
+	}
+	if now.Sub(s.movedAt) >= slowPage {
+		v.Intake.Pace = feed.Pace{Slow: v.keepers[seat].Key}
+	}
+	if !s.interrupted && (v.failing(seat) || now.Sub(s.movedAt) >= patience) {
+		s.interrupted = true
+		for other := range d.voters {
+			d.voters[other].againAt = now
+		}
+		v.tickBy(now)
 	}
 }
 
