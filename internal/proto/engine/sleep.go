@@ -139,6 +139,7 @@ func (n *Node) thawed(now mono.Time) {
 	n.pausingUntil = now.Add(pausesApart)
 	for _, c := range n.channels {
 		c.history.Thawed(now)
+		c.outbox.Thawed(now)
 	}
 }
 
