@@ -92,7 +92,7 @@ func (n *Node) route(from netip.AddrPort, packet []byte) {
 		n.mesh.Receive(n.now, from, packet)
 	case n.keeper != nil:
 		n.lists.Answer(wire.Unmap(from), packet, n.keeper.List())
-	case !n.asleep:
+	case !n.asleep || len(n.sessions().Called()) > 0: // a sleeping node asks too, while a call waits
 		n.lists.Receive(n.now, wire.Unmap(from), packet)
 	}
 }

@@ -384,6 +384,7 @@ func (v *Client) Refusal() fleet.Refusal {
 
 // ask is call, and passes on the news of a later list.
 func (v *Client) ask(now mono.Time, seat int, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
+	done = v.doubtingOldBans(done)
 	call := v.call(now, seat, k, fields, func(now mono.Time, s standing, r *wire.Reader) {
 		if done(now, s, r); s.list > v.list.Number {
 			v.member.NewerList(v.keepers[seat])

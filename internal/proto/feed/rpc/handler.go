@@ -161,7 +161,7 @@ func (d *Handler) serve(now mono.Time, k kind, shown proof, request session.Requ
 		return d.tellWithheld(request, r)
 	}
 	if _, refusal := d.backend.Standing(request.From()); refusal != 0 {
-		return refusal
+		return d.explainBan(k, request.From(), refusal)
 	}
 	switch k {
 	case kindLook:
