@@ -28,6 +28,8 @@ const (
 	previewHold = 2 * time.Second
 	// shortPage is the size of a page that all three keepers send, and of any page from a keeper whose uplink is full.
 	shortPage = 32 << 10
+	// maxHeldPages bounds the pages of one channel that wait for their turn.
+	maxHeldPages = 256
 	// indexPause lies between two steps of indexing mentions, each of which takes under a millisecond.
 	indexPause = 2 * time.Millisecond
 )
@@ -38,6 +40,8 @@ type previewHandler struct {
 	Previews *preview.Log
 	// followers wait at the end of the log, oldest first.
 	followers []follower
+	// held holds the pages that wait for their turn.
+	held []heldPage
 	// indexAt is the earliest time for the next step of indexing mentions.
 	indexAt mono.Time
 }
@@ -46,6 +50,12 @@ type follower struct {
 	session.Request
 	asked preview.Request
 	until mono.Time
+}
+
+type heldPage struct {
+	session.Request
+	answer []byte
+	turn   mono.Time
 }
 
 func (d *Handler) servePreview(now mono.Time, k kind, request session.Request, r *wire.Reader) fleet.Refusal {
@@ -73,21 +83,34 @@ func (d *Handler) servePage(now mono.Time, request session.Request, r *wire.Read
 	if r.Err() != nil {
 		return fleet.NotUnderstood
 	}
-	if d.keeper.Allowance().Swamped(now) {
-		q.Bytes = min(q.Bytes, shortPage)
-	}
 	if q.Wait && d.Previews.AtEnd(&q) && len(d.followers) < maxWaiting {
 		d.followers, d.due = append(d.followers, follower{request, q, now.Add(previewHold)}), min(d.due, now.Add(previewHold))
 		d.backend.Touch()
 		return 0
 	}
-	answer, err := d.Previews.Answer(request.From(), &q)
-	d.answerPreview(request, answer, err)
-	if d.Previews.Indexing() {
+	if d.sendPage(now, request, q); d.Previews.Indexing() {
 		d.due = min(d.due, now.Add(indexPause))
 		d.backend.Touch()
 	}
 	return 0
+}
+
+// sendPage answers at once for an app's first screen, and otherwise when the page has its turn.
+func (d *Handler) sendPage(now mono.Time, request session.Request, q preview.Request) {
+	allowance, waits := d.keeper.Allowance(), q.Span.Positioned()
+	if allowance.Swamped(now) {
+		q.Bytes = min(q.Bytes, shortPage)
+	}
+	if waits {
+		q.Bytes = min(q.Bytes, allowance.pageRoom(now))
+	}
+	answer, err := d.Previews.Answer(request.From(), &q)
+	if turn := allowance.chargePage(now, len(answer)); waits && turn > now && err == nil && len(d.held) < maxHeldPages {
+		d.held, d.due = append(d.held, heldPage{request, answer, turn}), min(d.due, turn)
+		d.backend.Touch()
+		return
+	}
+	d.answerPreview(request, answer, err)
 }
 
 // indexMentions keeps the index of mentions up with the log and with the summaries that were asked for.
@@ -118,7 +141,7 @@ func (d *Handler) answerPreview(request session.Request, answer []byte, err erro
 	request.Answer(s.append(nil))
 }
 
-// tellFollowers answers those for which the log has grown, or whose time is up.
+// tellFollowers answers those for which the log has grown, or whose time is up. It also sends the pages whose turn has come.
 func (d *Handler) tellFollowers(now mono.Time) {
 	d.indexMentions(now)
 	d.followers = slices.DeleteFunc(d.followers, func(f follower) bool {
@@ -127,9 +150,16 @@ func (d *Handler) tellFollowers(now mono.Time) {
 			return false
 		}
 		if f.Open() {
-			answer, err := d.Previews.Answer(f.From(), &f.asked)
-			d.answerPreview(f.Request, answer, err)
+			d.sendPage(now, f.Request, f.asked)
 		}
 		return true
+	})
+	d.held = slices.DeleteFunc(d.held, func(p heldPage) bool {
+		if now < p.turn {
+			d.due = min(d.due, p.turn)
+		} else if p.Open() {
+			d.answerPreview(p.Request, p.answer, nil)
+		}
+		return now >= p.turn
 	})
 }

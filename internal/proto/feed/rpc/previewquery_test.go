@@ -23,6 +23,8 @@ type previewKeeper struct {
 	view    fleet.View
 	refusal fleet.Refusal
 	silent  bool
+	// splitRefusal answers only a skip.
+	splitRefusal fleet.Refusal
 	// forges has it change the last byte of each page's last signature.
 	forges bool
 }
@@ -96,16 +98,21 @@ func (f *previewFleet) VerifyPage(raws [][]byte, done func(mono.Time, []*wire.Bu
 func (f *previewFleet) answer(call *session.Call) {
 	k, r := f.keeperAt(call.To), wire.NewReader(call.Request)
 	var fields []byte
-	if kind, _, _ := readHeading(&r); kind == kindConfirm {
+	refusal := k.refusal
+	switch kind, _, _ := readHeading(&r); kind {
+	case kindConfirm:
 		fields, _ = k.log.Confirm(preview.ReadList(&r, preview.MaxIDs))
-	} else {
+	case kindSplit:
+		fields, _ = k.log.Split(nil)
+		refusal = k.splitRefusal
+	default:
 		fields, _ = k.log.Answer(wire.Key{}, new(preview.ReadRequest(&r)))
 		if k.forges {
 			fields[len(fields)-2]++ // the count of passes follows it
 		}
 	}
 	f.Cancel(call)
-	call.Done(f.now, append(standing{view: k.view, refusal: k.refusal}.append(nil), fields...))
+	call.Done(f.now, append(standing{view: k.view, refusal: refusal}.append(nil), fields...))
 }
 
 func (f *previewFleet) query(asked preview.Request) *Query {
@@ -222,6 +229,26 @@ func TestKeepersOfAnEarlierReleaseFailAPreviewAtOnce(t *testing.T) {
 	began := f.now
 	if _, err := f.run(f.query(newestTwo)); !errors.Is(err, ErrOldKeepers) || f.now.Sub(began) > 10*time.Millisecond {
 		t.Errorf("got %v after %v", err, f.now.Sub(began))
+	}
+}
+
+func TestASkipFailsOnlyIfTwoKeepersRefuseIt(t *testing.T) {
+	for refusing, want := range map[[fleet.Seats]bool]error{{true}: nil, {false, true}: nil, {false, false, true}: nil, {true, true, true}: fleet.Broken} {
+		f := newPreviewFleet(t, 5, 5, 5)
+		for seat, refuses := range refusing {
+			f.keepers[seat].splitRefusal = fleet.Refusal(flag(refuses)) * fleet.Broken
+		}
+		var boundary *preview.Boundary
+		var err error
+		for q := f.query(preview.Request{Span: preview.Newest}); boundary == nil && err == nil && f.now < mono.Time(time.Minute); f.now = f.now.Add(100 * time.Millisecond) {
+			boundary, err = q.Split(f.now, func() []wire.ID { return nil })
+			for _, call := range slices.Clone(f.calls) {
+				f.answer(call)
+			}
+		}
+		if !errors.Is(err, want) || boundary == nil && want == nil {
+			t.Errorf("while %v refuse, it gets %v, %v", refusing, boundary, err)
+		}
 	}
 }
 

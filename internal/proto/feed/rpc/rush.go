@@ -43,7 +43,9 @@ type Allowance struct {
 	Unsent int
 	// Egress counts what its readers take of its budget.
 	Egress feed.Egress
-	links  flow.Meter
+	// links meters the packets of its links, and its long pages. The last page's turn ends at pagesUntil.
+	links      flow.Meter
+	pagesUntil mono.Time
 	// lateAt is when a packet last waited long for its socket or its processor.
 	lateAt, swampedUntil mono.Time
 	// pools holds the loans of the handlers that have any.
@@ -74,7 +76,7 @@ func (a *Allowance) SentOnLinks(now mono.Time, bytes int) {
 	a.links.Add(now, linksMemory, float64(bytes))
 }
 
-// Rate returns how many bytes a second the keeper's sessions may send: what its links leave of the budget.
+// Rate returns how many bytes a second the keeper's sessions may send: what its links and pages leave of the budget.
 func (a *Allowance) Rate(now mono.Time) float64 {
 	return max(a.Budget()-a.links.Rate(now, linksMemory), leastSessionsShare*a.Budget())
 }

@@ -20,7 +20,7 @@ func (q *Query) Split(now mono.Time, previewed func() []wire.ID) (*preview.Bound
 		q.Cancel()
 	case !chosen:
 	case q.failing(q.source) || q.voters[q.source].refusal != 0 && now.Sub(q.chosenAt) >= patience:
-		if refusal := q.voters[q.source].refusal; !passing(refusal) {
+		if refusal := q.voters[q.source].refusal; !passing(refusal) && len(q.seats(func(seat int) bool { return q.shunned[seat] })) > 0 {
 			q.Cancel()
 			return nil, refusal
 		}
