@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,29 @@ func TestASummaryCountsMessagesThatWereWrittenOffline(t *testing.T) {
 			c.bob.wantSummary(690, first, second)
 		})
 	}
+}
+
+// Ann and Bob are cut off while the keepers log Cy's mention. Only the last message of a long backlog cites it.
+func TestASummaryListsAMentionThatTheKeepersLoggedLongBeforeTheBacklog(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.bob.pause(false)
+	c.run(20 * time.Second)
+	c.hold = func(p packet) bool {
+		c.held = nil
+		cutOff := func(addr netip.AddrPort) bool { return addr == c.ann.phone.addr || addr == c.bob.phone.addr }
+		return cutOff(p.from) != cutOff(p.to)
+	}
+	mention := c.cy.mention(c.bob)
+	c.cy.upload(mention)
+	c.reaches(time.Minute, c.ann.write(700)[699], c.bob)
+	c.bob.phone.Sleep(c.now)
+	last := c.ann.write(400)[399]
+	c.run(time.Second)
+	c.hold = nil
+	c.within(time.Minute, "the keeping", func() bool { return c.ann.Kept(last) && c.ann.Holds(mention) })
+	c.ann.say(1)
+	c.bob.wantSummary(402, mention)
 }
 
 func TestASummaryCountsNoneOfManyHeadsThatTheLogHas(t *testing.T) {

@@ -95,7 +95,7 @@ func (c *counter) countFrom(from store.Cursor) error {
 		c.addIndexedMentions(first)
 	}
 	c.Mentions.IDs = newest(c.Mentions.IDs, MaxMentions+1)
-	c.enqueue(slices.DeleteFunc(slices.Clone(c.Store.DurableHeads()), func(id wire.ID) bool {
+	c.enqueue(slices.DeleteFunc(slices.Concat(c.Store.DurableHeads(), c.lingering.at(last)), func(id wire.ID) bool {
 		at, _ := c.Store.Locate(id)
 		return at >= end // Rest stands for it
 	}))

@@ -8,6 +8,7 @@
 //	count.go, check.go     the keeper's and the member's parts in counting what the member lacks
 //	tally.go, ancestry.go  the layout of a count, and the landmarks that keep it short
 //	mentions.go            a keeper's index of mentions, for a long backlog
+//	lingering.go           its notes of old heads, which such a backlog may cite late
 //	boundary.go            where a member that skips ahead goes on
 //	seen.go                what a member has previewed, which its next message must follow
 //

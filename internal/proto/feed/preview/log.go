@@ -33,8 +33,9 @@ type Log struct {
 	Channel wire.ChannelID
 	Store   *store.Store
 	// Records is nil in an open channel.
-	Records Records
-	index   mentionIndex
+	Records   Records
+	index     mentionIndex
+	lingering lingering
 }
 
 func (l *Log) state() State {

@@ -115,7 +115,7 @@ func (d *Handler) sendPage(now mono.Time, request session.Request, q preview.Req
 
 // indexMentions keeps the index of mentions up with the log and with the summaries that were asked for.
 func (d *Handler) indexMentions(now mono.Time) {
-	if d.Previews == nil || !d.Previews.Indexing() {
+	if !d.Previews.Indexing() {
 		return
 	}
 	if now >= d.indexAt {
@@ -143,6 +143,10 @@ func (d *Handler) answerPreview(request session.Request, answer []byte, err erro
 
 // tellFollowers answers those for which the log has grown, or whose time is up. It also sends the pages whose turn has come.
 func (d *Handler) tellFollowers(now mono.Time) {
+	if d.Previews == nil {
+		return
+	}
+	d.Previews.NoteHeads()
 	d.indexMentions(now)
 	d.followers = slices.DeleteFunc(d.followers, func(f follower) bool {
 		if now < f.until && d.Previews.AtEnd(&f.asked) {

@@ -1,0 +1,57 @@
+package preview
+
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
+
+// A count reads only the start of a long backlog. So it would miss a low message that precedes the backlog in the keeper's log, and that
+// only a much later record cites. For example, a keeper logs a mention while the member is cut off with others, and then gets all that those
+// have written. Such a message was a head for a long time, so the keeper notes those heads. The notes are only in memory.
+
+// maxLingered bounds the former heads that are noted.
+const maxLingered = 256
+
+// headSpan says that a bundle was a head while the log grew from one index to another.
+type headSpan struct {
+	id       wire.ID
+	from, to uint64
+}
+
+// lingering holds the present heads, in ascending order, and the former ones that were heads for over half of Enough entries.
+type lingering struct {
+	present, former []headSpan
+	end             uint64
+}
+
+// NoteHeads must follow each commit.
+func (l *Log) NoteHeads() {
+	n, end := &l.lingering, l.Store.End().Index
+	if end == n.end {
+		return
+	}
+	heads := l.Store.DurableHeads()
+	present := make([]headSpan, len(heads))
+	for i, id := range heads {
+		present[i] = headSpan{id: id, from: end}
+	}
+	for _, span := range n.present {
+		if at, still := slices.BinarySearchFunc(heads, span.id, wire.ID.Compare); still {
+			present[at] = span
+		} else if span.to = end; end > span.from+Enough/2 {
+			n.former = append(n.former[max(0, len(n.former)+1-maxLingered):], span)
+		}
+	}
+	n.present, n.end = present, end
+}
+
+// at returns the former heads that may have been heads when the log ended at an index.
+func (n *lingering) at(index uint64) (ids []wire.ID) {
+	for _, span := range n.former {
+		if span.from <= index && index < span.to {
+			ids = append(ids, span.id)
+		}
+	}
+	return ids
+}
