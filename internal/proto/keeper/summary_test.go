@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/feed/preview"
+	"kestrel.example/skein/internal/unmet"
 )
 
 func (m member) summary() (summary *preview.Reply) {
@@ -98,10 +99,26 @@ func TestASummaryCountsMessagesThatWereWrittenOffline(t *testing.T) {
 	}
 }
 
-// Ann and Bob are cut off while the keepers log Cy's mention. Only the last message of a long backlog cites it.
 func TestASummaryListsAMentionThatTheKeepersLoggedLongBeforeTheBacklog(t *testing.T) {
 	t.Parallel()
 	c := newTrio(t)
+	c.bob.wantSummary(402, c.mentionEarly())
+}
+
+func TestASummaryListsAnEarlyMentionAfterItsKeepersHaveRestarted(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	mention := c.mentionEarly()
+	for _, k := range c.keepers {
+		k.start()
+		c.within(time.Minute, "the restart", k.ready)
+	}
+	mentions := c.bob.summary().Mentions
+	unmet.Bound(t, slices.Contains(mentions.IDs, mention) || !mentions.Complete, "the mentions are %+v, and must have %v or be incomplete", mentions, mention)
+}
+
+// mentionEarly has Ann and Bob cut off while the keepers log Cy's mention of Bob. Only the last of 401 further messages that he lacks cites it.
+func (c trio) mentionEarly() wire.ID {
 	c.bob.pause(false)
 	c.run(20 * time.Second)
 	c.hold = func(p packet) bool {
@@ -118,7 +135,7 @@ func TestASummaryListsAMentionThatTheKeepersLoggedLongBeforeTheBacklog(t *testin
 	c.hold = nil
 	c.within(time.Minute, "the keeping", func() bool { return c.ann.Kept(last) && c.ann.Holds(mention) })
 	c.ann.say(1)
-	c.bob.wantSummary(402, mention)
+	return mention
 }
 
 func TestASummaryCountsNoneOfManyHeadsThatTheLogHas(t *testing.T) {
