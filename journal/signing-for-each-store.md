@@ -20,6 +20,7 @@ The probe does not verify the store's certificate. Operators with a private auth
 
 **The signing is ours.** The AWS SDK always lists exactly the headers that it signs, so it cannot make SeaweedFS's kind. A test holds our standard URLs equal to the SDK's.
 
-**A wrong guess.** I expected `x-amz-meta-snowball-auto-extract`, which has MinIO unpack an archive over other objects, to be a second hole. MinIO refuses unsigned `x-amz-meta-` headers by itself, so that guard was taken out again.
+**A wrong guess.** I suspected `x-amz-meta-snowball-auto-extract`, which has MinIO unpack an archive over other objects. MinIO refused it as unsigned, so I took that guard out again.
+A tester then sent the header twice, first empty. MinIO's check reads only the first value and its router any, and 19.6 KB overwrote another user's photo. The guard is back. A list of forbidden headers can always miss one that a store adds later.
 
 **Cost.** Two to six small requests to the store every 15 minutes while uploads go on, and the signer must now reach the store.

@@ -22,15 +22,18 @@ const lifetime = 15 * time.Minute
 // copySource is the header that makes a PUT copy another object, with the signer's rights, in place of storing its body.
 const copySource = "x-amz-copy-source"
 
-// A dialect is a way to sign a URL so that a store refuses it with that header. Each store accepts only its own.
+// forbidden are, in order, the headers that make a PUT do more than store its body. The second has MinIO unpack an archive over other objects.
+var forbidden = []string{copySource, "x-amz-meta-snowball-auto-extract"}
+
+// A dialect is a way to sign a URL so that a store refuses it with any of those headers. Each store accepts only its own.
 type dialect int
 
 const (
-	// unlisted leaves it out of the URL. Amazon's S3 refuses every x-amz- header that a URL does not list as signed.
+	// unlisted leaves them out of the URL. Amazon's S3 refuses every x-amz- header that a URL does not list as signed.
 	unlisted dialect = iota
-	// listed lists it as signed, and leaves it out of the signature. SeaweedFS verifies just those listed headers that a request has.
+	// listed lists them as signed, and leaves them out of the signature. SeaweedFS verifies just those listed headers that a request has.
 	listed
-	// emptied signs it as empty, and gives that value in the query. MinIO looks there for a signed header that a request lacks.
+	// emptied signs them as empty, and gives that value in the query. MinIO looks there for a signed header that a request lacks.
 	emptied
 )
 
@@ -64,10 +67,12 @@ func (b bucket) presign(op operation, d dialect, keys aws.Credentials, now time.
 	}
 	names := slices.Sorted(maps.Keys(signed))
 	if d != unlisted {
-		names = append(names, copySource)
+		names = append(names, forbidden...)
 	}
 	if d == emptied {
-		signed[copySource], query[copySource] = "", []string{""}
+		for _, name := range forbidden {
+			signed[name], query[name] = "", []string{""}
+		}
 	}
 	const algorithm = "AWS4-HMAC-SHA256"
 	stamp := now.UTC().Format("20060102T150405Z")

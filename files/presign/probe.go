@@ -81,7 +81,7 @@ func (p *prober) probe(ctx context.Context, keys aws.Credentials) (finding, erro
 			return finding{d, time.Now().Add(trustProven)}, err
 		}
 	}
-	slog.Warn("the store accepts a header that was not signed: unless it ignores it, have a proxy in front of the store remove it", "header", copySource)
+	slog.Warn("the store accepts headers that were not signed: unless it ignores these, have a proxy in front of the store remove them", "headers", forbidden)
 	return finding{unlisted, time.Now().Add(trustUnproven)}, nil
 }
 

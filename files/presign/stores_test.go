@@ -1,6 +1,7 @@
 package presign_test
 
 import (
+	"archive/tar"
 	"bytes"
 	"encoding/json"
 	"io"
@@ -61,6 +62,17 @@ func TestAURLWritesOnlyItsOwnBodyToItsOwnObject(t *testing.T) {
 				wrote := write(s.Signer, "copy", []byte("ten bytes."), http.Header{"X-Amz-Copy-Source": source})
 				if status, content := read(s.Signer, "copy"); status != http.StatusNotFound {
 					t.Errorf("a copy of %q got status %d, and left %q", source, wrote, content)
+				}
+			}
+			var archive bytes.Buffer
+			files := tar.NewWriter(&archive)
+			Check(files.WriteHeader(&tar.Header{Name: victim, Mode: 0o600, Size: 6}))
+			Must(io.WriteString(files, "forged"))
+			Check(files.Close())
+			for _, extract := range [][]string{{"true"}, {"", "true"}} {
+				wrote := write(s.Signer, "archive", archive.Bytes(), http.Header{"X-Amz-Meta-Snowball-Auto-Extract": extract})
+				if _, content := read(s.Signer, "victim"); content != "another member's file" {
+					t.Errorf("an archive got status %d, and turned another file into %q", wrote, content)
 				}
 			}
 
