@@ -56,11 +56,14 @@ func (s *Store) NoteCitedGaps(gaps []wire.ID) { s.skipMarkers.Cite(gaps) }
 // CitesGap reports whether id is such a gap.
 func (s *Store) CitesGap(id wire.ID) bool { return s.skipMarkers.Cited(id) }
 
+// Reason says why an ID is given up.
+type Reason = past.Reason
+
 // The reasons for which an ID is given up. See [past.Reason].
 const Automatic, Declined, Unspread, SkippedAhead, Previewed = past.Automatic, past.Declined, past.Unspread, past.SkippedAhead, past.Previewed
 
 // Reason returns why id was given up.
-func (s *Store) Reason(id wire.ID) past.Reason { return s.skipMarkers.Reason(id) }
+func (s *Store) Reason(id wire.ID) Reason { return s.skipMarkers.Reason(id) }
 
 // Unspread reports whether id was given up although no member seemed to have had it.
 func (s *Store) Unspread(id wire.ID) bool { return s.Reason(id) == Unspread }
@@ -70,6 +73,9 @@ func (s *Store) SkippedOver(id wire.ID) bool { return s.Reason(id).OfSkip() }
 
 // AutomaticUnder returns a height above all the gaps that the node has given up by itself, or 0 if there are none.
 func (s *Store) AutomaticUnder() uint64 { return s.skipMarkers.AutomaticUnder }
+
+// DeclinedUnder returns a height above all the history that the app has given up or skipped over, or 0 if there is none.
+func (s *Store) DeclinedUnder() uint64 { return s.skipMarkers.DeclinedUnder }
 
 // BeforeStart returns the IDs that count as delivered since they precede a start from now, in no order.
 func (s *Store) BeforeStart() []wire.ID { return s.skipMarkers.Before() }

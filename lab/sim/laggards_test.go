@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,4 +76,49 @@ func TestALaggardsHeadPushesOutNoNews(t *testing.T) {
 	dan.retain(0, 0)
 	ann.wake()
 	dan.hears(15*time.Minute, append(album, lines...)...)
+}
+
+// A cut names only its latest 256 bursts, so Dan's does not name Eve's head.
+func TestALaggardBringsNoHistoryFromBeforeAJoin(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, eve := s.pair()
+	album := ann.sayMany(40, 50_000, time.Second)
+	eve.hears(time.Minute, album...)
+	eve.sleep()
+	ann.sayMany(600, 10, 5*time.Minute)
+	dan := s.joinFromNow()
+	dan.hears(time.Minute, ann.say("news"))
+	ann.sleep()
+	eve.wake()
+	s.wait(10 * time.Minute)
+	s.expect(!slices.ContainsFunc(album[:39], func(id wire.ID) bool { return dan.has(id) }), "Dan has none of the album but Eve's head")
+	s.expect(dan.status().Synced, "he does not wait for it")
+	s.expect(dan.status().Skipped == 0, "he has no gap")
+}
+
+// Bob has only skipped the question, so nothing shows that it is gone.
+func TestANewcomerBesideALateJoinerWaitsForTheHistory(t *testing.T) {
+	t.Parallel()
+	for name, talk := range map[string]int{"that he names": 3, "that is older than he remembers": 600} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, setting{})
+			ann := s.join()
+			question := ann.say("question")
+			ann.sayMany(talk, 10, time.Second)
+			s.wait(time.Minute)
+			bob := s.joinFromNow()
+			answer, err := ann.begin("", "answer", question)
+			s.expect(err == nil, "Ann answers: %v", err)
+			bob.hears(time.Minute, answer)
+			ann.sleep()
+			cat := s.join()
+			s.throughout(10*time.Minute, "Cat waits", func() bool { return !cat.has(answer) })
+			s.expect(len(cat.status().Missing) > 0, "her app is told why")
+			ann.wake()
+			cat.hears(2*time.Minute, question, answer)
+			s.expect(cat.status().Skipped == 0, "she has no gap")
+		})
+	}
 }

@@ -49,6 +49,9 @@ const (
 	SearchHead
 	// SearchUnsure means that a member takes that stance, or Passed. Neither shows that anybody has had the ID.
 	SearchUnsure
+	// SearchTrimmed means that one of the members behind those two flags has trimmed the ID or given it up, and has not just skipped it.
+	// It is sent only on a link with link.TrimFlags.
+	SearchTrimmed
 )
 
 // Search is all that its sender knows of the search for an ID. Its life is in tenths of a second, rounded down.
@@ -96,7 +99,7 @@ func (s Search) Append(b []byte) []byte {
 // ReadSearch reads the frame after its kind.
 func ReadSearch(r *wire.Reader) Search {
 	id, bits := r.ID(), r.Count(4*int(Stances)-1)
-	s := Search{ID: id, Reply: bits&1 != 0, Stance: Stance(bits >> 2), Flags: SearchFlags(r.Count(2*int(SearchUnsure) - 1))}
+	s := Search{ID: id, Reply: bits&1 != 0, Stance: Stance(bits >> 2), Flags: SearchFlags(r.Byte())}
 	s.Life = lifeUnit * time.Duration(r.Count(int(MaxSearchLife/lifeUnit)))
 	if bits&2 != 0 {
 		s.Claim = &Claim{Hops: r.Count(MaxClaimHops), Way: link.ReadContacts(r, 2)}

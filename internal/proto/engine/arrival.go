@@ -66,6 +66,8 @@ func (c *Channel) takes(a *fetch.Arrival) bool {
 			c.planRecheck()
 		}
 	case c.doubts.Holds(c.now(), a):
+	case c.history.MayPrecedeJoin(c.now(), a.From, b.ID, c.watermark.DoubtedCites(b)):
+		c.planUpkeep(0)
 	case c.store.Old(b):
 		c.arrivedOld(a)
 	case !c.admits(*a):

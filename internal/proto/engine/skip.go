@@ -201,12 +201,19 @@ func (c *Channel) skippedAhead(w store.SkipMarker) {
 	}
 }
 
-// reviewParked follows a whole skip. What was parked before it still waits for history that is now declined.
-func (c *Channel) reviewParked() {
+// dropSkipped follows a whole skip. What was parked or being fetched before it may now be declined. If a low bundle that is
+// no longer fetched is new after all, a neighbour names it as a head, or a later message cites it.
+func (c *Channel) dropSkipped() {
 	for _, b := range c.watermark.UnparkSkipped() {
 		c.keepOwn(b)
 	}
+	c.fetcher.DropUnder(c.store.SkipState().SkipUnder, func(id wire.ID) bool { return c.watermark.Needs(id) || c.mender.Wants(id) })
 }
 
 // SkippedOver reports whether id is a gap that a skip has made.
 func (c *Channel) SkippedOver(id wire.ID) bool { return c.store.SkippedOver(id) }
+
+// Overlooks reports whether id has certainly never been delivered here, and is no gap either.
+func (c *Channel) Overlooks(id wire.ID) bool {
+	return c.store.Lookup(id) == store.Absent && !c.store.GivenUp(id)
+}

@@ -83,15 +83,15 @@ func TestAFailedCommitAfterASkipLetsNoAnswerOvertakeAnOwnMessage(t *testing.T) {
 	last := ann.backlog()[69]
 	failures := 0
 	bob.phone.disk.SetHook(func(op memdisk.Op, _ string) error {
-		if op == memdisk.OpSync && bob.Status().Skipped > 0 && failures < 3 {
+		if op == memdisk.OpSync && bob.Status().Skipped > 0 && failures == 0 {
 			failures++
 			return syscall.EIO
 		}
 		return nil
 	})
 	skipped := bob.beginSkip()
-	w.within(5*time.Second, "the failed commit", func() bool { return !errors.Is(*skipped, errRunning) && failures == 3 })
-	w.within(2*time.Second, "his own message", func() bool { return bob.Had(own) })
+	w.within(5*time.Second, "the failed commit", func() bool { return !errors.Is(*skipped, errRunning) && failures > 0 })
+	w.within(500*time.Millisecond, "his own message", func() bool { return bob.Had(own) })
 	bob.phone.Wake(w.now)
 	w.reaches(10*time.Second, last, bob)
 	entries := must(bob.Read(bob.First(), make([]store.Entry, 0, 1000)))

@@ -15,6 +15,7 @@ const (
 	// Declined means that other members had trimmed the ID, the node would have gone on waiting, and the app called GiveUp.
 	Declined
 	// Unspread means that no member seemed ever to have had the ID, whoever gave it up. Its author may still bring it.
+	// It also marks a single message that a new one cites, under history that the app has declined. That brings no history with it either.
 	Unspread
 	// SkippedAhead means that the app chose to skip a backlog, by a call or a setting, and the ID is the top of that.
 	SkippedAhead
@@ -33,6 +34,9 @@ func (v *skipState) setReason(id wire.ID, reason Reason) {
 	if reason == Automatic {
 		v.AutomaticUnder = max(v.AutomaticUnder, id.Height+1)
 		return
+	}
+	if reason != Unspread {
+		v.DeclinedUnder = max(v.DeclinedUnder, id.Height+1)
 	}
 	if v.reasons == nil {
 		v.reasons = map[wire.ID]Reason{}

@@ -92,8 +92,8 @@ type skipState struct {
 	Unverified []wire.ID
 	// reasons holds those of the gaps in IDs that are not Automatic.
 	reasons map[wire.ID]Reason
-	// AutomaticUnder is above all the Automatic gaps. It is worked out from them, and not stored.
-	AutomaticUnder uint64
+	// AutomaticUnder is above all the Automatic gaps, and DeclinedUnder above those of a skip and the Declined ones. They are worked out, and not stored.
+	AutomaticUnder, DeclinedUnder uint64
 	// Borrowed is stored apart from the member's own cut, so that a false one can only cause late marks.
 	Borrowed                           cut.Cut
 	Floor, SkipUnder, LateUnder, Start uint64

@@ -18,6 +18,17 @@ func (h *History) mayGiveUp(id wire.ID) bool {
 	return id.Height <= min(h.member.Top()+maxLeap, wire.MaxHeight/2)
 }
 
+// consents reports whether the node may give a gap up by itself, if that is trimmed history.
+//
+// A first catch-up allows that only once some member says that it has really trimmed the ID. Neighbours that have joined later,
+// or skipped ahead, speak of it in the same way, although another member may hold it and be away for a minute.
+func (h *History) consents(g *gap) bool {
+	if h.member.OnlyJoins(g.id) && g.finding.Flags&frame.SearchTrimmed == 0 {
+		return false
+	}
+	return g.expiredAtKeepers || h.member.Consents(g.id)
+}
+
 // wasTrimmed reports whether an ID that nobody holds is history that members have had, and not a message that never
 // spread. Settings give up only the first kind. Past the second, all that this member wrote would wait for ever at
 // those who keep everything.
@@ -72,7 +83,20 @@ func (h *History) borrow(now mono.Time, from *mesh.Peer, past *Past) {
 func (h *History) GiveUp(now mono.Time) {
 	gaps := h.missingGaps()
 	for _, g := range gaps {
-		g.declined = !h.member.Consents(g.id)
+		if !h.member.Consents(g.id) {
+			g.reason = store.Declined
+		}
+	}
+	h.giveUp(now, gaps, false)
+}
+
+// endStretches gives up the IDs at which stretches of skipped history end.
+func (h *History) endStretches(now mono.Time) {
+	var gaps []*gap
+	for _, g := range h.list {
+		if reason, ends := h.member.EndsStretch(g.id); ends {
+			g.reason, gaps = reason, append(gaps, g)
+		}
 	}
 	h.giveUp(now, gaps, false)
 }
@@ -104,21 +128,21 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 			start = g.expired
 		}
 		above := g.id.Height + 1
-		w := store.SkipMarker{Gaps: []wire.ID{g.id}, LateUnder: above, Reason: store.Automatic}
-		if g.unspread && !start { // a neighbour that has only given it up knows nothing of its ancestors
+		w := store.SkipMarker{Gaps: []wire.ID{g.id}, LateUnder: above, Reason: g.reason}
+		// A neighbour that has only given it up knows nothing of its ancestors. And an Automatic gap would bring declined history back.
+		single := g.unspread && !start || g.reason == store.Automatic && g.id.Height < h.member.DeclinedUnder()
+		if single {
 			w.Reason, g.past = store.Unspread, nil
-		} else if g.declined {
-			w.Reason = store.Declined
 		}
 		if g.past != nil {
 			w.Floor, w.LateUnder = above, min(above, g.past.LateUnder)
-		} else if g.unheld && !g.unspread && h.member.RateLimitsRefill(g.id) {
+		} else if g.unheld && !g.unspread && !single && h.member.RateLimitsRefill(g.id) {
 			w.Floor = above // with none it would pass for a single message, and bring all the history under it at once
 		}
 		if g.past != nil && !slices.Contains(borrowed, g.past) {
 			w.Cut, borrowed = g.past.Cut.Capped(gaps[len(gaps)-1].id.Height), append(borrowed, g.past)
 		}
-		if start {
+		if start && !single {
 			w.Start = above
 		}
 		h.SkipMarkers = append(h.SkipMarkers, w)

@@ -15,7 +15,7 @@ import (
 func (h *History) review(now mono.Time) {
 	h.Changed()
 	h.reviewAt = mono.Never
-	h.giveUp(now, slices.DeleteFunc(slices.Clone(h.list), func(g *gap) bool { return !h.member.EndsStretch(g.id) }), false)
+	h.endStretches(now)
 	peers := h.member.Peers()
 	if len(peers) == 0 {
 		return // until Up
@@ -47,7 +47,7 @@ func (h *History) review(now mono.Time) {
 				rechecks++
 			}
 		}
-		if h.outrun(now, g.id) {
+		if h.outrun(now, g.id) || g.expiredAtKeepers {
 			h.searcher.Shorten(now, g.id, MissingAfter)
 		}
 		g.finding = h.searcher.Finding(now, g.id, peers)
@@ -121,7 +121,7 @@ func (h *History) decide(now mono.Time) {
 			h.notOutrun()
 		}
 		timed := g.missing && g.unspread && h.member.GiveUpAfter() > 0 // other apps' word does not cut this one's wait short
-		givesUp := h.member.Consents(g.id) && h.mayGiveUp(g.id) && trimmed && !timed && h.mayPass(g.id)
+		givesUp := h.consents(g) && h.mayGiveUp(g.id) && trimmed && !timed && h.mayPass(g.id)
 		pause := now.Sub(g.since) // if a skip marker cannot be stored, its gap is decided again
 		switch g.deferred = givesUp && lowest < g.id.Height; {
 		case g.deferred && now.Sub(g.endedAt) < longestWait && !g.missing:

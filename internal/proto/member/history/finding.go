@@ -63,7 +63,7 @@ func (s *Searcher) Finding(now mono.Time, id wire.ID, peers []*mesh.Peer) Findin
 }
 
 // bygone reports whether some member is past the ID, and so would not fetch it for itself.
-func (q *search) bygone() bool { return q.flags&(frame.SearchForgot|frame.SearchUnsure) != 0 }
+func (q *search) bygone() bool { return q.flags&bygoneFlags != 0 }
 
 func (q *search) remote(now mono.Time) bool {
 	return q.until > now && q.lead == nil && !q.held && now.Sub(q.unclaimedAt) >= nearby

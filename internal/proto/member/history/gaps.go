@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/store"
 )
 
 const (
@@ -60,8 +61,10 @@ type gap struct {
 	missing, unheld bool
 	// unspread is true if that search found nobody who may have had the ID.
 	unspread bool
-	// declined is true once the app has given the ID up, although its settings would have waited for it.
-	declined bool
+	// reason is Declined once the app has given the ID up although its settings would have waited, or that of the gap that waits for it.
+	reason store.Reason
+	// expiredAtKeepers is true if it is lower than history that the member has gone past, and two keepers have trimmed it.
+	expiredAtKeepers bool
 	// expired is true if a keeper's sibling has said that its retention has removed the ID.
 	expired bool
 	// owed is true if all members are owed what is parked behind it.

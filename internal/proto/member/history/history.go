@@ -60,8 +60,15 @@ type Member interface {
 	Top() uint64
 	// Consents reports whether the app's settings allow giving id up, if other members have trimmed it.
 	Consents(id wire.ID) bool
+	// OnlyJoins reports whether it does so only because the member is on its first catch-up.
+	OnlyJoins(id wire.ID) bool
+	// IsUnderSkip reports whether id is lower than history that the member has skipped or given up, and is nothing that it has lost.
+	IsUnderSkip(id wire.ID) bool
+	// DeclinedUnder returns a height above the history that its app has chosen to give up or skip over.
+	DeclinedUnder() uint64
 	// EndsStretch reports whether id is history that the member has done without before, and gives up again with no search.
-	EndsStretch(id wire.ID) bool
+	// It returns the reason of the gap that waits for it.
+	EndsStretch(id wire.ID) (store.Reason, bool)
 	// RateLimitsRefill reports whether a byte limit bounds how much of the history under id the member may get back.
 	RateLimitsRefill(id wire.ID) bool
 	// GiveUpAfter returns how long the app lets an ID be missing, or zero if it decides each time. That goes by Wall.
@@ -133,6 +140,7 @@ type neighbour struct {
 	// fills is true once it has held one. Lacks holds those that it has said that it does not.
 	fills bool
 	lacks map[wire.ID]bool
+	joinedAfter
 }
 
 // History is one member's state in one channel.
@@ -289,11 +297,15 @@ func (h *History) ReceiveSized(now mono.Time, kind frame.Kind, from *mesh.Peer, 
 func (h *History) downloaded(now mono.Time, past *Past) {
 	from, kind := h.download.From(), h.download.kind
 	h.download = nil
-	if kind == frame.CutAtMeeting {
-		h.fetchedStart(now, past, h.doubtedFrom(from))
-	} else {
+	switch {
+	case kind != frame.CutAtMeeting:
 		h.borrow(now, from, past)
+	case h.member.ChoosingStart():
+		h.fetchedStart(now, past, h.doubtedFrom(from))
+	default:
+		h.takeHadAtJoin(from, past)
 	}
+	h.settleDoubted(now)
 }
 
 // Heads takes a neighbour's summary, and returns the heads to fetch. Floor is this member's own.

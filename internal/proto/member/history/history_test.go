@@ -44,19 +44,23 @@ func (a *actor) Peers() []*mesh.Peer { return a.peers }
 func (a *actor) Serves(id wire.ID) bool {
 	return slices.Contains(a.holds, id) || slices.Contains(a.enclosed, id)
 }
-func (a *actor) Stance(id wire.ID) frame.Stance { return cmp.Or(a.stances[id.Height], a.stance) }
-func (a *actor) Blocks(wire.ID) bool            { return !a.idle }
-func (a *actor) Start() uint64                  { return a.start }
-func (a *actor) Top() uint64                    { return 10 }
-func (a *actor) EndsStretch(wire.ID) bool       { return false }
-func (a *actor) RateLimitsRefill(wire.ID) bool  { return false }
-func (a *actor) Consents(wire.ID) bool          { return a.consents || a.joining }
-func (a *actor) GiveUpAfter() time.Duration     { return a.patience }
-func (a *actor) Wall() time.Time                { return time.Time{} }
-func (a *actor) Joining() bool                  { return a.joining }
-func (a *actor) ChoosingStart() bool            { return a.fromNow && len(a.SkipMarkers) == 0 }
-func (a *actor) Tops() ([]uint64, bool)         { return a.tops, false }
-func (a *actor) SinceJoining() time.Duration    { return 0 }
+func (a *actor) Stance(id wire.ID) frame.Stance           { return cmp.Or(a.stances[id.Height], a.stance) }
+func (a *actor) Blocks(wire.ID) bool                      { return !a.idle }
+func (a *actor) Start() uint64                            { return a.start }
+func (a *actor) Top() uint64                              { return 10 }
+func (a *actor) EndsStretch(wire.ID) (store.Reason, bool) { return store.Automatic, false }
+func (a *actor) OnlyJoins(wire.ID) bool                   { return false }
+func (a *actor) OnlySkipped(wire.ID) bool                 { return false }
+func (a *actor) IsUnderSkip(wire.ID) bool                 { return false }
+func (a *actor) DeclinedUnder() uint64                    { return 0 }
+func (a *actor) RateLimitsRefill(wire.ID) bool            { return false }
+func (a *actor) Consents(wire.ID) bool                    { return a.consents || a.joining }
+func (a *actor) GiveUpAfter() time.Duration               { return a.patience }
+func (a *actor) Wall() time.Time                          { return time.Time{} }
+func (a *actor) Joining() bool                            { return a.joining }
+func (a *actor) ChoosingStart() bool                      { return a.fromNow && len(a.SkipMarkers) == 0 }
+func (a *actor) Tops() ([]uint64, bool)                   { return a.tops, false }
+func (a *actor) SinceJoining() time.Duration              { return 0 }
 func (a *actor) EndAsOf(_ time.Duration, end store.Position) (store.Position, bool, error) {
 	return end, true, nil
 }

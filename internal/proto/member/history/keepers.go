@@ -60,6 +60,7 @@ func (h *History) noteWord(id wire.ID, w word) {
 // weighKeepers corrects a gap's finding for who has said what.
 func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 	f, keeps := &g.finding, h.member.Keeps()
+	g.expiredAtKeepers = !keeps && f.Remote && h.member.IsUnderSkip(g.id) && h.keepersPast(g.id, peers) >= 2
 	if !f.Running {
 		return
 	}
@@ -80,6 +81,16 @@ func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 			return !h.member.IsKeeper(p) || h.searcher.stanceOf(p, g.id) != frame.Forgot
 		})
 	}
+}
+
+// keepersPast counts the keepers among the neighbours that have trimmed id, or no longer remember IDs so old.
+func (h *History) keepersPast(id wire.ID, peers []*mesh.Peer) (count int) {
+	for _, p := range peers {
+		if stance := h.searcher.stanceOf(p, id); h.member.IsKeeper(p) && (stance == frame.Forgot || stance == frame.Unsure) {
+			count++
+		}
+	}
+	return count
 }
 
 // stanceOf returns what a neighbour has said in a running search.

@@ -27,6 +27,10 @@ func (s *Searcher) Receive(now mono.Time, from *mesh.Peer, said frame.Search, li
 	default:
 		q, said.Life = &search{id: said.ID, flags: frame.SearchCrowded}, 0
 	}
+	// An older member does not tell trimming from skipping, so its word counts as that of one that has trimmed.
+	if !from.Dialect().Has(link.TrimFlags) && said.Flags&bygoneFlags != 0 {
+		said.Flags |= frame.SearchTrimmed
+	}
 	r := q.reports.At(from)
 	r.heardAt, r.until, r.claimed = now, now.Add(said.Life), said.Claim != nil
 	r.stance, r.flags = said.Stance, said.Flags
@@ -83,11 +87,17 @@ func (s *Searcher) check(now mono.Time, q *search) {
 	if !q.held {
 		q.stance = s.log.Stance(q.id)
 		q.flags |= stanceFlags[q.stance]
+		if stanceFlags[q.stance]&bygoneFlags != 0 && !s.log.OnlySkipped(q.id) {
+			q.flags |= frame.SearchTrimmed
+		}
 		if q.stance == frame.Forgot && s.log.IsHead(q.id) {
 			q.flags |= frame.SearchHead
 		}
 	}
 }
+
+// bygoneFlags show that some member is past an ID.
+const bygoneFlags = frame.SearchForgot | frame.SearchUnsure
 
 var stanceFlags = [frame.Stances]frame.SearchFlags{
 	frame.Forgot: frame.SearchForgot, frame.Passed: frame.SearchUnsure, frame.Unsure: frame.SearchUnsure, frame.Insists: frame.SearchInsists,
@@ -102,6 +112,9 @@ func (s *Searcher) tell(now mono.Time, to *mesh.Peer, q *search, reply bool) {
 	}
 	if s.byID[q.id] == q && f.Life < nearby { // with no life, the flag would be this member's own refusal
 		f.Flags &^= frame.SearchCrowded
+	}
+	if !to.Dialect().Has(link.TrimFlags) {
+		f.Flags &^= frame.SearchTrimmed
 	}
 	s.out.Send(now, to, pace.Terms{Class: pace.Answer, Life: time.Second}, f.Append(nil))
 }

@@ -62,6 +62,8 @@ type Witness interface {
 	Serves(id wire.ID) bool
 	// Stance returns what it knows of an ID that it does not serve.
 	Stance(id wire.ID) frame.Stance
+	// OnlySkipped reports whether it has gone past id by a join from now or a skip, and so has no reason to think it deleted.
+	OnlySkipped(id wire.ID) bool
 	// IsHead reports whether the member has delivered id, and nothing that cites it.
 	IsHead(id wire.ID) bool
 }

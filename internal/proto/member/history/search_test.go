@@ -37,6 +37,7 @@ func (m *member) Serves(wire.ID) bool { return m.holds }
 
 func (m *member) IsHead(wire.ID) bool { return false }
 
+func (m *member) OnlySkipped(wire.ID) bool    { return false }
 func (m *member) Stance(wire.ID) frame.Stance { return m.stance }
 
 // network passes frames between members every 25 ms, and loses a share of them.

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -106,11 +105,7 @@ func (h *History) fetchStart(now mono.Time, peers []*mesh.Peer) {
 		h.startFrom(now, &Past{})
 		return
 	}
-	source := peers[(h.failures+h.blanks)%len(peers)]
-	if h.download = NewDownload(now, h.out, source, frame.CutAtMeeting); !undated(source) {
-		sinceMeeting := now.Sub(cmp.Or(h.neighbours.At(source).heardAt, now))
-		h.download.asOf = frame.EditionAsOf(max(0, h.member.SinceJoining()-sinceMeeting))
-	}
+	h.downloadAsOfJoin(now, peers[(h.failures+h.blanks)%len(peers)])
 }
 
 // floors returns the greatest heights under the neighbours' floors, ascending, if any has one.

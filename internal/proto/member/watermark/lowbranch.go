@@ -87,16 +87,20 @@ func (h *Watermark) Walk(bundles []*wire.Bundle, named []wire.ID, take func(*wir
 	}
 }
 
+// Needs reports whether a parked bundle waits for id, or it is a gap that the member seeks.
+func (h *Watermark) Needs(id wire.ID) bool {
+	return h.graph.Awaits(id) && !h.store.GivenUp(id) || h.Wants(id).Sought()
+}
+
 // UnparkSkipped takes the bundles out of the parking buffer that a skip has declined, so that nothing waits for what
 // they cite. It returns, lowest first, those that a new message cites or the app has previewed. The caller adds them again.
 func (h *Watermark) UnparkSkipped() (needed []*wire.Bundle) {
-	isNeeded := func(id wire.ID) bool { return h.graph.Awaits(id) && !h.store.GivenUp(id) || h.Wants(id).Sought() }
 	for _, id := range slices.Backward(h.graph.Between(0, h.store.SkipState().SkipUnder)) {
 		b := h.graph.Parked(id)
 		if !h.store.InSkipped(b) && !h.store.SkippedOver(id) || h.held.InOutbox(id) != nil {
 			continue
 		}
-		if h.graph.Unpark(id); isNeeded(id) || slices.ContainsFunc(b.Contents.Messages, isNeeded) {
+		if h.graph.Unpark(id); h.Needs(id) || slices.ContainsFunc(b.Contents.Messages, h.Needs) {
 			needed = append(needed, b)
 		}
 	}

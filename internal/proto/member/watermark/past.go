@@ -33,6 +33,21 @@ func (h *Watermark) Stance(id wire.ID, trims bool, insists func() bool) frame.St
 	return frame.Unaware
 }
 
+// OnlySkipped reports whether the member has gone past id only by a join from now or a skip. It then knows of nobody who has deleted it.
+func (h *Watermark) OnlySkipped(id wire.ID) bool {
+	switch {
+	case h.keeps() || id.Height < h.settings.GoneUnder:
+		return false
+	case h.store.IsBeforeStart(id):
+		return true
+	case h.store.Lookup(id) != store.Absent:
+		return false
+	case h.store.GivenUp(id):
+		return h.store.SkippedOver(id)
+	}
+	return !h.regrets(id.Height)
+}
+
 func (h *Watermark) stillLacks(id wire.ID) bool {
 	return h.store.GivenUp(id) && h.store.Lookup(id) == store.Absent
 }

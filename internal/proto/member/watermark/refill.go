@@ -128,14 +128,14 @@ func (h *Watermark) endsLimitedStretch(b *wire.Bundle) bool {
 	return h.room() > 0 && h.precedesLog(b.ID) && !h.choseToSkip(b) && !slices.ContainsFunc(b.Cites, unlisted)
 }
 
-// EndsStretch reports whether id is skipped history for which a gap waits. If it does not come at once, it is the next gap.
-func (h *Watermark) EndsStretch(id wire.ID) bool {
+// EndsStretch reports whether id is skipped history for which a gap waits. If it does not come at once, it is the next gap, and for the same reason.
+func (h *Watermark) EndsStretch(id wire.ID) (store.Reason, bool) {
 	for !h.keeps() && id.Height < h.store.SkipState().SkipUnder && h.graph.Awaits(id) {
 		if id = h.graph.Waiter(id).Of; h.store.GivenUp(id) {
-			return true
+			return h.store.Reason(id), true
 		}
 	}
-	return false
+	return store.Automatic, false
 }
 
 // endPage ends the stretches that a keeper's page has left waiting, since the member may not stay for another.

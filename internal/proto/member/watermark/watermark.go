@@ -156,6 +156,14 @@ func (h *Watermark) IgnoresCites(b *wire.Bundle) bool {
 	return false
 }
 
+// DoubtedCites returns the cites that the member would fetch for b, if that is a head which its join from now covers.
+func (h *Watermark) DoubtedCites(b *wire.Bundle) []wire.ID {
+	if !h.choseToSkip(b) || h.graph.Awaits(b.ID) || h.store.GivenUp(b.ID) || h.IgnoresCites(b) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(b.Cites), h.held.Satisfied)
+}
+
 // worthFollowing reports whether to follow the cites of an old, lone message that a new one cites. Dates have told a copy's
 // messages apart for as long as that is likely to matter. And the new one's author keeps only what it cites itself, so a neighbour must keep the rest.
 func (h *Watermark) worthFollowing(b *wire.Bundle) bool {
