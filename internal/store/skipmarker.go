@@ -138,7 +138,7 @@ func (s *Store) loadSkipMarkers(names []string) error {
 // would have undone them, unless the disk was full or the process died in it. A true gap is logged with a mark.
 func (s *Store) retractFalseGaps() {
 	retracted := s.skipMarkers.Retract(func(id wire.ID) bool {
-		entries, err := s.recordEntries(id)
+		entries, err := s.RecordEntries(id)
 		return err == nil && len(entries) > 0 && !slices.ContainsFunc(entries, func(e Entry) bool { return e.Late })
 	})
 	s.maintenanceDue = s.maintenanceDue || retracted
