@@ -89,7 +89,7 @@ func (l *tcpLine) moved() bool {
 	if l.conn != nil {
 		l.unsent = unacknowledged(l.conn)
 	}
-	return l.unsent != before
+	return l.unsent < before // other requests add to the queue of a dead connection too
 }
 
 // probing keeps a silent connection for as long as a stalled request lasts.

@@ -15,6 +15,8 @@ const (
 	stallTick  = time.Second
 	stallTicks = 60
 	doubtTicks = 2
+	// A request that is cancelled after impatientTicks of them ends its connection too, or a user who keeps trying again would never leave it.
+	impatientTicks = 10
 	// maxRead bounds one read of a body. HTTP/2 would take 512 KiB at once, which a slow line needs over a minute to send.
 	maxRead = 16 << 10
 )
@@ -44,6 +46,9 @@ func (w *stallWatch) run(ctx context.Context, tick time.Duration, end context.Ca
 	for still := 0; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
+			if still >= impatientTicks && !w.read.Load() {
+				w.line.hangUp()
+			}
 			return
 		case <-ticker.C:
 		}

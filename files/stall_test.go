@@ -151,3 +151,17 @@ func TestATransferMakesItsFolderAgain(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestBytesThatPileUpAreNoMovement(t *testing.T) {
+	t.Parallel()
+	listener := Must(net.Listen("tcp", Loopback)) // it accepts nothing, so the peer's window closes
+	defer listener.Close()
+	conn := Must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	defer conn.Close()
+	l := &tcpLine{conn: conn}
+	Check(conn.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, _ = conn.Write(make([]byte, 32<<20))
+	if l.moved() {
+		t.Errorf("%d unacknowledged bytes count as movement", l.unsent)
+	}
+}
