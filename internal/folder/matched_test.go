@@ -28,8 +28,8 @@ func TestMatchedEndsWithTheLastEntryThatBothFilesHave(t *testing.T) {
 		if err := disk.WriteInPlace(d, channelsDir+"/a", c.change(content), true); err != nil {
 			t.Fatal(err)
 		}
-		if found, err := loadEntries(d, channelsDir+"/a", channelsDir+"/b"); len(found.Entries) != 3 || found.Matched != c.matched {
-			t.Errorf("%s: %d entries, of which %d match (%v)", name, len(found.Entries), found.Matched, err)
+		if found, err := loadEntries(d, channelsDir+"/a", channelsDir+"/b"); len(found.Entries) != 3 || found.Durable != c.matched {
+			t.Errorf("%s: %d entries, of which %d match (%v)", name, len(found.Entries), found.Durable, err)
 		}
 	}
 }

@@ -30,8 +30,8 @@ type Records struct {
 	Entries [][]byte
 	// Size is the length of each file, or 0 if they are to be written anew.
 	Size int64
-	// Matched counts the entries up to the last that both files have. The rest may be from a write that has failed, and not durable.
-	Matched int
+	// Durable counts the entries that no power loss can take. Later ones are in only one file, perhaps from a write that has failed.
+	Durable int
 }
 
 // loadRecords takes each entry from whichever file has it whole, up to the first that neither has.
@@ -39,7 +39,26 @@ func loadRecords(fsys disk.FS, settings *Settings) (records Records, err error) 
 	if settings.Owned == nil {
 		return records, nil
 	}
-	return loadEntries(fsys, recordFiles(settings.Secret.Channel())...)
+	names := recordFiles(settings.Secret.Channel())
+	records, err = loadEntries(fsys, names...)
+	if records.Durable < len(records.Entries) && syncWhatIsThere(fsys, names) == nil {
+		records.Durable = len(records.Entries)
+	}
+	return records, err
+}
+
+// syncWhatIsThere needs no room, unlike writing the files anew.
+func syncWhatIsThere(fsys disk.FS, names []string) error {
+	for _, name := range names {
+		file, err := fsys.Open(name)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return fsys.SyncDir(channelsDir)
 }
 
 func loadEntries(fsys disk.FS, names ...string) (records Records, err error) {
@@ -63,7 +82,7 @@ func loadEntries(fsys disk.FS, names ...string) (records Records, err error) {
 				end := len(data) - r.Len()
 				records.Entries = append(records.Entries, entry)
 				if len(copies) > 1 && len(copies[1]) >= end && len(copies[0]) >= end && bytes.Equal(copies[0][at:end], copies[1][at:end]) {
-					records.Matched = len(records.Entries)
+					records.Durable = len(records.Entries)
 				}
 				at, found = end, true
 				break

@@ -6,7 +6,9 @@
 
 **The cause.** A start took every record that it could read for stored.
 
-**The fix.** The reader of the two files says up to which entry both agree. A grant, join or invite after that counts as unsaved until both files have been written anew, so no message is saved or logged under it meanwhile.
+**The fix.** The reader of the two files says up to which entry both agree. If there are further ones, it syncs what is there. Only if that fails does a grant, join or invite after that entry count as unsaved until both files have been written anew, so no message is saved or logged under it meanwhile.
 The tester's patch went by the entry that marks a write as finished. That misses a record which stands before such an entry in the same write, as in every rewrite.
 
-**Tests.** `TestAGrantThatOnlyOneFileHasCountsAsStoredOnlyAfterARewrite` and `TestMatchedEndsWithTheLastEntryThatBothFilesHave`. The seed passes too.
+**A regression.** The first fix had no such sync. A tester deleted one of the files on a full disk, and a writer was then a reader until there was room for the rewrite.
+
+**Tests.** `TestALoneFileOfRecordsCountsAsDurableOnceItHasBeenSynced`, `cases/disk_damage/one_lost_file_of_records_keeps_the_role.py`, `TestAGrantThatOnlyOneFileHasCountsAsStoredOnlyAfterARewrite` and `TestMatchedEndsWithTheLastEntryThatBothFilesHave`. The seed passes too.

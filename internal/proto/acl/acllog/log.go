@@ -73,7 +73,7 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 			if r, err := record.Parse(channel, slices.Clone(body)); err == nil { // or one record would keep the whole file in memory
 				b.untold.cover(b.Add(r))
 				b.signed = append(b.signed, r)
-				if b.damaged && i >= files.Matched && r.Kind != record.Lower && r.Kind != record.Redact { // those count at once anyway
+				if b.damaged && i >= files.Durable && r.Kind != record.Lower && r.Kind != record.Redact { // those count at once anyway
 					b.unsaved = append(b.unsaved, r)
 				}
 			}
@@ -103,7 +103,7 @@ func Open(channel wire.ChannelID, codec wire.Codec, state *policy.State, own []*
 func withoutTornCall(files folder.Records) folder.Records {
 	for i, entry := range files.Entries {
 		if count, _ := binary.Uvarint(entry[1:]); entry[0] == entrySigned && count >= uint64(len(files.Entries)-i) {
-			return folder.Records{Entries: files.Entries[:i], Matched: files.Matched}
+			return folder.Records{Entries: files.Entries[:i], Durable: files.Durable}
 		}
 	}
 	return files

@@ -22,7 +22,7 @@ func TestAGrantThatOnlyOneFileHasCountsAsStoredOnlyAfterARewrite(t *testing.T) {
 			d.Rewrite()
 		}
 		d.write(0, nil)
-		d.files.Size, d.files.Matched = 0, 1
+		d.files.Size, d.files.Durable = 0, 1
 		d.restart()
 		if role, _ := d.OwnRole(self); role == record.Writer || d.HasStoredPass(seat(self)) || !d.HasStoredPass(seat(earlier)) {
 			t.Errorf("before the rewrite the member has role %d, and the two passes are stored: %t, %t", role, d.HasStoredPass(seat(self)), d.HasStoredPass(seat(earlier)))
