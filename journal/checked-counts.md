@@ -56,5 +56,6 @@ So a long backlog costs a keeper 7 to 20 times as much as the bare subtraction d
 ## What is left
 
 - The notes of old heads are only in memory. After a keeper's restart, a summary of over 200 messages can miss a mention which that keeper logged over 512 entries before all that the member has, and which none of the first 200 cites.
+  To find such heads again the keeper would have to read its whole log after each start. `TestASummaryListsAnEarlyMentionAfterItsKeepersHaveRestarted` is an expected failure.
 - A member stops after 16,384 low messages that it lacks. The count is then too low, and the summary says that there may be more mentions.
 - Beside keepers of the last release the count is still their estimate, except that it is 0 if the member has all their heads.

@@ -13,7 +13,7 @@ import (
 // maxLingered bounds the former heads that are noted.
 const maxLingered = 256
 
-// headSpan says that a bundle was a head while the log grew from one index to another.
+// headSpan says that a bundle was a head, at most while the log grew from one index to another.
 type headSpan struct {
 	id       wire.ID
 	from, to uint64
@@ -34,7 +34,7 @@ func (l *Log) NoteHeads() {
 	heads := l.Store.DurableHeads()
 	present := make([]headSpan, len(heads))
 	for i, id := range heads {
-		present[i] = headSpan{id: id, from: end}
+		present[i] = headSpan{id: id, from: n.end} // after a start that is 0
 	}
 	for _, span := range n.present {
 		if at, still := slices.BinarySearchFunc(heads, span.id, wire.ID.Compare); still {
