@@ -7,7 +7,8 @@
 **The cause.** [The earlier fix](a-lifted-ban-still-refuses.md) forgot refusals when the records changed, but not if a keeper had brought the record, not for the filling of holes, and not for an answer that was still on its way.
 
 **The fix.** The client notes under which records it holds refusals, and drops them all when those change. A refusal of a question that was asked under other records only makes it ask again.
+The case then still failed once in 190 lifted bans, for 0.01 s. A member can have the lifting before two keepers do, so even a fresh refusal may be about the old ban. A member whose ban was lifted therefore tells its app of a ban only once it has the record.
 
-**The test.** `TestARefusalThatALiftedBanHasOvertakenIsNotReported`, and `cases/moderation/lifted_ban_is_not_reported.py`.
+**The test.** `TestARefusalThatALiftedBanHasOvertakenIsNotReported`, `TestAWriterIsNotCalledBannedByKeepersThatLackTheLifting`, and `cases/moderation/lifted_ban_is_not_reported.py`.
 
-**The cost.** A banned member may hear of that one round trip later.
+**The cost.** A banned member may hear of that one round trip later, and of a second ban only once it has linked to a keeper or a member.

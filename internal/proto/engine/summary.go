@@ -14,12 +14,6 @@ func (c *Channel) KnowsOfKeepers() bool {
 	return c.client != nil || len(c.settings.Keepers) > 0 || c.fleetClient.FetchesList()
 }
 
-// Barred reports whether the member's own records leave it no role.
-func (c *Channel) Barred() bool {
-	roles := c.owned.Roles()
-	return roles != nil && roles.Bars(c.node.Key())
-}
-
 // describeLog adds to the request for a summary what the keeper must know of the member's log.
 func (c *Channel) describeLog(asked *preview.Request) {
 	asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.unlistedUnder()

@@ -1,0 +1,23 @@
+package engine
+
+import (
+	"errors"
+
+	"kestrel.example/skein/internal/format/fleet"
+)
+
+// Barred reports whether the member's own records leave it no role.
+func (c *Channel) Barred() bool {
+	roles := c.owned.Roles()
+	return roles != nil && roles.Bars(c.node.Key())
+}
+
+// RefusalForApp is FleetRefusal, without a ban that may be over. A member whose ban was lifted may have that record before the keepers, and
+// cannot tell their refusal from a second ban. So it waits for the record of that one, which a link to any keeper brings.
+func (c *Channel) RefusalForApp() error {
+	refusal := c.FleetRefusal()
+	if errors.Is(refusal, fleet.Barred) && c.owned.Reinstated() {
+		return nil
+	}
+	return refusal
+}
