@@ -71,10 +71,11 @@ func inRange(ids []record.ID, depth int, prefix uint64) []record.ID {
 	return ids[from : from+count]
 }
 
-// shows reports whether a neighbour may list a scope.
+// shows reports whether a neighbour may list a scope. One that is admitted with no role is a sibling in a fleet that has none, and
+// needs the passes of the messages that it copies.
 func (e *Exchange) shows(p *mesh.Peer, scope frame.Scope) bool {
 	about := scope.About
-	return e.hasRole(p.Key) || scope.Kind == frame.ScopeKind(record.OfOwner) ||
+	return e.hasRole(p.Key) || e.Admits(p) || scope.Kind == frame.ScopeKind(record.OfOwner) ||
 		scope.Kind == frame.ScopeCredentials && (about == p.Key || about == e.Self || e.State.IsInvite(about))
 }
 
