@@ -106,8 +106,10 @@ func copies(e *entry, v *View, spare bool) [frame.CrewSize]int {
 		return [...]int{mostCopies, v.Copies, 1}
 	case e.state == saved && spare && v.Members >= manyMembers:
 		return [...]int{max(1, v.Copies), fewer, fewer}
+	case e.state == saved && spare && v.Copies < frame.MaxCopies: // the carrier loses nothing, or a second copy would queue on its downlink
+		return [...]int{1, 1, 0}
 	case e.state == saved && spare:
-		return [...]int{max(1, v.Copies), fewer, 0}
+		return [...]int{v.Copies, fewer, 0}
 	case e.state == saved || e.tries < 2 && !spare:
 		return [...]int{fewer, 0, 0}
 	case e.tries < 2 && v.Copies < frame.MaxCopies: // the carrier loses nothing, or has no room for more
