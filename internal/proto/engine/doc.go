@@ -27,10 +27,10 @@
 //   - Its own messages: send, answers, outbox, author.
 //   - Bundles on their way: carrying, crew, folding, spreading, branches, overload.
 //   - Bundles that come: fetching, member, arrival, parking, progress, read, feeding, genuine.
-//   - Having all of them: custody, sync, uptodate, witness, history, retention, refills.
-//   - Losses: disk, mending, recovery, returns.
+//   - Having all of them: custody, sync, uptodate, witness, notices, history, retention, refills.
+//   - Losses: disk, mending, recovery, appeals, returns.
 //   - Roles: owned, compared.
-//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, helping, leftover.
-//   - Previews: preview, previewedheads, skip, skipbehind.
-//   - At a keeper: keeper, hosting, deposits, board, handon, expiredcut, unopened.
+//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, helping, leftover, refusal.
+//   - Previews: preview, previewedheads, summary, skip, skipbehind.
+//   - At a keeper: keeper, hosting, deposits, board, stall, handon, expiredcut, unopened.
 package engine
