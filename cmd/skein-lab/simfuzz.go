@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,10 +17,6 @@ import (
 const (
 	// fuzzProgressEvery is how many seeds pass between two lines of progress.
 	fuzzProgressEvery = 1000
-	// keepersEvery is how rare keepers are in a range of seeds, if no flag asks for another kind of run.
-	keepersEvery = 4
-	// Every mirrorsEvery-th seed of a range has mirrors.
-	mirrorsEvery = 8
 	// maxFuzzSize keeps a seed to about 10^8 deliveries.
 	maxFuzzSize = 100
 )
@@ -27,29 +25,27 @@ func fuzzCommand(ctx context.Context, args []string) error {
 	flags := newFlags("fuzz [flags]")
 	first := flags.Int64("seed", 1, "the first seed")
 	count := flags.Int64("count", 1, "how many seeds to try; with 1, the scenario and its report are printed")
-	size := flags.Int("size", 1, "multiply the phones and the messages of each scenario")
 	asJSON := flags.Bool("json", false, "print a single seed's report as JSON")
-	noCarriers := flags.Bool("no-carriers", false, "have every author publish its own messages, whatever the seed draws")
-	overrun := flags.Bool("overrun", false, "draw a few phones that trim, and more messages than they remember the IDs of")
-	noRetries := flags.Bool("no-retries", false, "leave out retries after a set-back, second devices and giving up after a time")
-	owned := flags.Bool("owned", false, "make the channels owned ones, whose apps ban, appoint and redact")
-	keepers := flags.Bool("keepers", false, "add a fleet of keepers, with its faults and changes, and sleepers (default: to every fourth seed of a range)")
-	attached := flags.Bool("attached", false, "draw --owned and --keepers, and have a moderator attach the fleet, as nobody else may")
-	helpers := flags.Bool("helpers", false, "add keepers with too little uplink for what sleepers miss, so that phones serve each other")
-	brief := flags.Bool("brief", false, "add keepers with quotas and retention, and sleepers that never stay awake for over a few seconds")
-	previews := flags.Bool("previews", false, "draw --keepers, and apps that preview and skip ahead (default: in every other seed that gets keepers by default)")
-	mentions := flags.Bool("mentions", false, "draw --keepers, and apps that mention each other and subscribe to their mentions (default: in every third seed that gets keepers by default)")
-	mirrors := flags.Bool("mirrors", false, "add a larger fleet with thin uplinks, whose mirrors die and lie (default: to every eighth seed of a range)")
-	tunnels := flags.Bool("tunnels", false, "block UDP at some phones, whose packets then go through a modelled tunnel")
-	mockCiphers := flags.Bool("mock-ciphers", true, mockCiphersUsage)
+	var draw sim.Drawing
+	flags.IntVar(&draw.Size, "size", 1, "multiply the phones and the messages of each scenario")
+	for _, f := range draw.Features() {
+		flags.BoolVar(f.On, f.Name, false, f.Usage)
+	}
+	mix := flags.Bool("mix", false, "have each seed draw further features (default: unless a flag names one)")
+	flags.BoolVar(&draw.MockCiphers, "mock-ciphers", true, mockCiphersUsage)
 	trace := flags.Bool("trace", false, "print all that a single seed's apps do and are told, to standard error")
 	rest, err := parseFlags(flags, args)
-	draw := sim.Drawing{Size: *size, NoCarriers: *noCarriers, Overrun: *overrun, NoRetries: *noRetries, Keepers: *keepers, Brief: *brief, Helpers: *helpers, Owned: *owned, Tunnels: *tunnels, Mirrors: *mirrors, MockCiphers: *mockCiphers}
-	if *attached {
-		draw.Owned, draw.Keepers, draw.Attached = true, true, true
-	}
-	if draw.Previews, draw.Mentions = *previews, *mentions; (*previews || *mentions) && !*brief {
-		draw.Keepers = true
+	mixes := !slices.ContainsFunc(draw.Features(), func(f sim.Feature) bool { return *f.On })
+	flags.Visit(func(f *flag.Flag) {
+		if f.Name == "mix" {
+			mixes = *mix
+		}
+	})
+	drawing := func(seed int64) sim.Drawing {
+		if mixes {
+			return draw.Mix(seed)
+		}
+		return draw
 	}
 	if *trace && *count == 1 {
 		draw.Trace = os.Stderr
@@ -61,17 +57,19 @@ func fuzzCommand(ctx context.Context, args []string) error {
 		return fmt.Errorf("unexpected argument %q: fuzz takes only flags", rest[0])
 	case *count < 1:
 		return errors.New("--count must be at least 1")
-	case *size < 1 || *size > maxFuzzSize:
+	case draw.Size < 1 || draw.Size > maxFuzzSize:
 		return fmt.Errorf("--size must be from 1 to %d", maxFuzzSize)
+	case draw.Validate() != nil:
+		return draw.Validate()
 	case *count == 1:
-		return replaySeed(ctx, *first, draw, *asJSON)
+		return replaySeed(ctx, *first, drawing(*first), *asJSON)
 	}
-	return trySeeds(ctx, *first, *count, draw)
+	return trySeeds(ctx, *first, *count, drawing)
 }
 
 func replaySeed(ctx context.Context, seed int64, draw sim.Drawing, asJSON bool) error {
 	if s, o := draw.Draw(seed); !asJSON {
-		fmt.Printf("%+v\ncarriers: %v, %+v\n\n", *s, !o.NoCarriers, o.Chaos)
+		fmt.Printf("%s\n%+v\ncarriers: %v, %+v\n\n", draw.Flags(), *s, !o.NoCarriers, o.Chaos)
 	}
 	rep, failure := draw.Try(ctx, seed)
 	if rep == nil {
@@ -83,68 +81,22 @@ func replaySeed(ctx context.Context, seed int64, draw sim.Drawing, asJSON bool) 
 	return fmt.Errorf("%w: %w", errBroken, failure)
 }
 
-// replayFlags returns those with which a single seed is drawn so.
-func replayFlags(draw sim.Drawing) string {
-	flags := fmt.Sprint("--size ", draw.Size)
-	if draw.NoCarriers {
-		flags += " --no-carriers"
-	}
-	if draw.Owned {
-		flags += " --owned"
-	}
-	if draw.Attached {
-		flags += " --attached"
-	}
-	if draw.Overrun {
-		flags += " --overrun"
-	}
-	if draw.NoRetries {
-		flags += " --no-retries"
-	}
-	if draw.Helpers {
-		flags += " --helpers"
-	}
-	if draw.Brief {
-		flags += " --brief"
-	}
-	if draw.Previews {
-		flags += " --previews"
-	}
-	if draw.Mentions {
-		flags += " --mentions"
-	}
-	if draw.Tunnels {
-		flags += " --tunnels"
-	}
-	if draw.Mirrors {
-		flags += " --mirrors"
-	}
-	if draw.Keepers {
-		flags += " --keepers"
-	}
-	return flags
-}
-
-func trySeeds(ctx context.Context, first, count int64, draw sim.Drawing) error {
+func trySeeds(ctx context.Context, first, count int64, drawing func(seed int64) sim.Drawing) error {
 	var reached sim.Coverage
 	var taken, failed, deliveries atomic.Int64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= count && ctx.Err() == nil; n = taken.Add(1) {
-				seed, draw := first+n-1, draw
-				if !draw.Keepers && seed%keepersEvery == 0 && !draw.Owned && !draw.Overrun && !draw.Brief {
-					draw.Keepers, draw.Previews = true, seed%(2*keepersEvery) == 0
-					draw.Mentions = seed%(3*keepersEvery) == 0
-				}
-				draw.Mirrors = draw.Mirrors || seed%mirrorsEvery == 1 && !draw.Owned && !draw.Overrun && !draw.Brief
+				seed := first + n - 1
+				draw := drawing(seed)
 				rep, err := draw.Try(ctx, seed)
 				if err == nil {
 					deliveries.Add(rep.Deliveries)
 					reached.Add(rep)
 				} else if ctx.Err() == nil {
 					failed.Add(1)
-					fmt.Printf("skein-lab fuzz --seed %d %s  # %v\n", seed, replayFlags(draw), err)
+					fmt.Printf("skein-lab fuzz --seed %d %s  # %v\n", seed, draw.Flags(), err)
 				}
 				if n%fuzzProgressEvery == 0 && n < count {
 					fmt.Printf("about %d seeds tried\n", n)

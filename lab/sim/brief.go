@@ -113,10 +113,11 @@ func (f *keeperFleet) passIsDead() bool {
 	return !slices.ContainsFunc(f.pass.List.Keepers, func(k fleet.Keeper) bool { return slices.Contains(f.list.Keepers, k) })
 }
 
-// passForAttach returns the apps' pass. Only if that is dead, and the fleet is attached late or no keeper has had the channel, has the operator given them a new one.
+// passForAttach returns the apps' pass. Only if that is dead has the operator given them a new one, and only to an app that could not
+// have attached the fleet in time: that is done late, no keeper has had the channel, or the one moderator's calls were cut short.
 func (f *keeperFleet) passForAttach(channel wire.ChannelID) fleet.Pass {
-	pass := f.pass
-	if (f.run.chaos.AttachAt > 0 || f.run.scenario.Sleep.Brief && !f.rooms[channel].reached) && f.passIsDead() {
+	pass, chaos := f.pass, f.run.chaos
+	if (chaos.AttachAt > 0 || f.run.scenario.Sleep.Brief && (!f.rooms[channel].reached || chaos.OwnerAttaches)) && f.passIsDead() {
 		pass.List = f.list
 	}
 	return pass

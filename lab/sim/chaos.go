@@ -69,6 +69,8 @@ type Chaos struct {
 	FleetChanges int
 	// KeeperMbit, unless 0, is the uplink that keepers are told they have. With a thin one, members help each other.
 	KeeperMbit float64
+	// IllKeepers is how many keepers at most hang, crawl or are cut off in part, each for one spell. That may outlast the sending period.
+	IllKeepers int
 	Keeping
 	Previewing
 	Mentioning

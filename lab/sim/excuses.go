@@ -167,7 +167,7 @@ func (m *member) wasSteady(phone int, since, now mono.Time) bool {
 		return hit.Kind == scenario.Readdress && (hit.Node == phone || hit.Node == m.index) && since.Add(-plan.FaultMemory) < hit.At && hit.At <= now
 	})
 	twin := m.run.chaos.Twins && phone < 2
-	return !twin && !moved && !m.run.schedule.CutOff(m.index, phone, since, now)
+	return !twin && !moved && !m.run.schedule.CutOff(m.index, phone, since, now) && !m.run.fleet.wasIll(phone, since, now)
 }
 
 // clockJumped reports whether the wall clock of the member or of a neighbour has jumped forward since a time. Its node

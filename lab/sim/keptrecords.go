@@ -39,7 +39,7 @@ func (h holding) lacks(r keptRecord) bool {
 
 func (f *keeperFleet) holdings(room *keptRoom) (all []holding) {
 	for _, k := range f.keepers {
-		if k.node == nil || k.frozen || room.moderated == nil {
+		if !k.steps() || room.moderated == nil {
 			continue
 		}
 		if c, view, refusal := k.inner.Seat(room.id); refusal == 0 {

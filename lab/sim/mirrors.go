@@ -16,8 +16,8 @@ import (
 // This file draws runs with mirrors, and checks what a mirror promises beyond the usual: it serves no key that the seats refuse,
 // and no text that they have erased.
 
-// mirrorsHeedWithin is a mirror's lease, and time for a stride.
-const mirrorsHeedWithin = 2500 * time.Millisecond
+// mirrorsHeedWithin is a mirror's lease, and the stride in which that may have been given.
+const mirrorsHeedWithin = 2*time.Second + stride
 
 // Mirroring is the part of a [Chaos] that concerns mirrors.
 type Mirroring struct {
@@ -110,7 +110,7 @@ func (f *keeperFleet) noteMirrors(room *keptRoom) (mirrors []*keeperHost) {
 		case was && !is:
 			f.run.reached["a mirror was dropped"]++
 		}
-		if room.mirroring[k.index] = is; is && !k.frozen {
+		if room.mirroring[k.index] = is; is && k.steps() {
 			mirrors = append(mirrors, k)
 		}
 		if is && k.inner.Mirrors().Readers(room.id) > 0 {
@@ -120,6 +120,12 @@ func (f *keeperFleet) noteMirrors(room *keptRoom) (mirrors []*keeperHost) {
 	return mirrors
 }
 
+// mustHaveHeeded reports whether a mirror's lease from the stride after a time has ended. It runs on the mirror's own clock, which a pause may stop.
+func (k *keeperHost) mustHaveHeeded(since mono.Time) bool {
+	r := k.fleet.run
+	return r.now.Sub(since)-r.schedule.Stood(k.index, since, r.now) >= mirrorsHeedWithin
+}
+
 func (f *keeperFleet) checkMirroredBans(room *keptRoom, seats []holding, mirrors []*keeperHost) error {
 	for _, phone := range room.members {
 		key := room.moderated.keyOf(f.run.members[phone])
@@ -127,7 +133,7 @@ func (f *keeperFleet) checkMirroredBans(room *keptRoom, seats []holding, mirrors
 			room.servedAt[phone] = f.run.now
 		}
 		for _, k := range mirrors {
-			if f.run.now.Sub(room.servedAt[phone]) > mirrorsHeedWithin && k.inner.Mirrors().Serves(k.mono(), room.id, key) {
+			if k.mustHaveHeeded(room.servedAt[phone]) && k.inner.Mirrors().Serves(k.mono(), room.id, key) {
 				return fmt.Errorf("at %v mirror %d serves phone %d, which no seat of channel %d has since %v", f.run.now, k.index, phone, room.index, room.servedAt[phone])
 			}
 		}
@@ -142,12 +148,12 @@ func (f *keeperFleet) checkMirroredTexts(room *keptRoom, seats []holding, mirror
 			room.digest, room.settledAt = origin.Erasures(), now
 		}
 	}
-	if len(seats) == 0 || now.Sub(room.settledAt) <= mirrorsHeedWithin || now.Sub(room.scannedAt) < time.Second {
+	if len(seats) == 0 || now.Sub(room.scannedAt) < time.Second {
 		return nil
 	}
 	room.scannedAt = now
 	for _, k := range mirrors {
-		if !k.inner.Mirrors().Ready(k.mono(), room.id) {
+		if !k.mustHaveHeeded(room.settledAt) || !k.inner.Mirrors().Ready(k.mono(), room.id) {
 			continue
 		}
 		records, _, _ := k.inner.Mirrors().Log(room.id).Scan(0, math.MaxInt, func(wire.ID) bool { return true })
