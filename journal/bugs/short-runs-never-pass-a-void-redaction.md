@@ -6,7 +6,8 @@
 
 **The cause.** A member refuses an erased post that only a void Redact names for 5 s, in the hope of a whole copy. It kept the start of that wait only in memory.
 
-**The fix.** A run stores the first 64 posts that it refuses, and later runs accept those at once.
+**The fix.** A run stores the void Redacts whose posts it has refused, and later runs accept those posts at once.
+The first fix stored 64 posts in place of the Redacts. A tester showed that a bundle with more never passed, since the stored ones kept changing.
 Accepting at once from a keeper was the other option. It does nothing for channels with no keepers, and the code cannot tell a keeper from a phone that serves.
 
-**Tests.** `TestRunsOfASecondGetPastPostsThatAVoidRedactHasErased`, and `cases/redaction/short_runs_pass_a_void_redaction.py`.
+**Tests.** `TestRunsOfASecondGetPastPostsThatAVoidRedactHasErased`, and the two cases `cases/redaction/short_runs_pass_*.py`.

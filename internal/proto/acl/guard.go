@@ -100,7 +100,7 @@ func Open(config Config, member Member, state *policy.State, stored folder.Recor
 	g.aclLog = acllog.Open(config.Channel, config.Codec, state, config.Settings.Owned.Records(config.Channel), stored)
 	g.exchange = aclsync.New(aclsync.Config{
 		Channel: config.Channel, Self: g.self(), OwnerKey: config.Settings.Owned.Owner, State: g.aclLog.State, Codec: config.Codec, Rand: config.Rand, Out: config.Out, Member: g,
-		Awaited: config.Settings.AwaitedWhole, StoreAwaited: func(posts []wire.PostID) { config.Amend(func(s *folder.Settings) { s.AwaitedWhole = posts }) },
+		Awaited: config.Settings.AwaitedRedacts, StoreAwaited: func(redacts []record.ID) { config.Amend(func(s *folder.Settings) { s.AwaitedRedacts = redacts }) },
 	})
 	config.Graph.Gate = g
 	return g

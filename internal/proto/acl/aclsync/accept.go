@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
 	"kestrel.example/skein/internal/proto/acl/policy"
@@ -15,8 +16,8 @@ const (
 	lapsedWait = 5 * time.Second
 	// maxLapsed bounds the posts that are waited for in that way.
 	maxLapsed = 1 << 16
-	// maxAwaited bounds those that a run stores, so that the next does not wait for them anew. The first to come block the others.
-	maxAwaited = 64
+	// maxAwaited bounds the Redacts that a run stores, so that the next does not wait for their posts anew. It covers a whole bundle.
+	maxAwaited = wire.MaxMessages
 )
 
 // Accepts asks for the credentials that a bundle needs, and reports whether it may be parked. One that lacks a text for no known reason
@@ -41,22 +42,22 @@ func (e *Exchange) Accepts(now mono.Time, b *wire.Bundle, from *mesh.Peer) bool 
 			e.addNeed(now, h, from)
 			accepted = false
 		default:
-			accepted = e.waited(now, h.Post) && accepted
+			accepted = e.waited(now, h.Post, e.State.Excuse(h).ID) && accepted
 		}
 	}
 	return accepted
 }
 
-func (e *Exchange) waited(now mono.Time, post wire.PostID) bool {
+func (e *Exchange) waited(now mono.Time, post wire.PostID, redact record.ID) bool {
 	since, waiting := e.lapsed[post]
 	if waiting {
 		return now.Sub(since) >= lapsedWait
 	}
-	if slices.Contains(e.Awaited, post) {
+	if slices.Contains(e.Awaited, redact) {
 		return true
 	}
-	if len(e.firstLapsed) < maxAwaited {
-		e.firstLapsed = append(e.firstLapsed, post)
+	if len(e.firstLapsed) < maxAwaited && !slices.Contains(e.firstLapsed, redact) {
+		e.firstLapsed = append(e.firstLapsed, redact)
 		e.StoreAwaited(slices.Concat(e.Awaited[max(0, len(e.Awaited)-maxAwaited):], e.firstLapsed))
 	}
 	if e.lapsed == nil || len(e.lapsed) == maxLapsed {

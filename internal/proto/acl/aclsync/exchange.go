@@ -47,9 +47,9 @@ type Config struct {
 	Rand           *rand.Rand
 	Out            pace.Sender
 	Member         Member
-	// Awaited holds erased posts of which an earlier run has waited for a whole copy. StoreAwaited replaces them for the next run.
-	Awaited      []wire.PostID
-	StoreAwaited func([]wire.PostID)
+	// Awaited holds the void Redacts for whose posts an earlier run has awaited whole copies. StoreAwaited replaces them for the next run.
+	Awaited      []record.ID
+	StoreAwaited func([]record.ID)
 }
 
 // Exchange is one member's part in that.
@@ -65,8 +65,8 @@ type Exchange struct {
 	unfounded map[policy.Seat]bool
 	// lapsed holds when each post first came erased on account of a void Redact.
 	lapsed map[wire.PostID]mono.Time
-	// firstLapsed holds the first of those, up to maxAwaited.
-	firstLapsed []wire.PostID
+	// firstLapsed holds the first of those Redacts, up to maxAwaited.
+	firstLapsed []record.ID
 	// refused holds the long records that answers have brought in vain.
 	refused map[record.ID]bool
 	// pending holds the parts of long Lowers whose other parts have yet to come.

@@ -75,7 +75,7 @@ func newWorld(t *testing.T, count int) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(1, 1))}
 	for i := range count {
 		m := &member{Log: acllog.Open(channel, wire.Direct{}, policy.New(wire.KeyOf(owner)), []*record.Record{invite, join(i)}, folder.Records{}), links: map[int]*mesh.Peer{}}
-		m.exchange = aclsync.New(aclsync.Config{Self: wire.KeyOf(keyOf(i)), State: m.State, Codec: wire.Direct{}, Rand: w.rng, Out: &m.out, Member: m, StoreAwaited: func([]wire.PostID) {}})
+		m.exchange = aclsync.New(aclsync.Config{Self: wire.KeyOf(keyOf(i)), State: m.State, Codec: wire.Direct{}, Rand: w.rng, Out: &m.out, Member: m, StoreAwaited: func([]record.ID) {}})
 		w.members = append(w.members, m)
 	}
 	return w

@@ -14,14 +14,14 @@ func TestRunsOfASecondGetPastPostsThatAVoidRedactHasErased(t *testing.T) {
 	grant := record.Draft{Kind: record.Grant, Subject: wire.KeyOf(rogue), Role: record.Moderator}.Sign(channel, owner)
 	redact := record.Draft{Kind: record.Redact, Under: grant.ID}
 	var backlog []*wire.Bundle
-	for i := range 200 {
-		whole := wire.Draft{Under: invite.ID.Ref(), Payload: []byte{byte(i)}}.Sign(channel, keyOf(0))
+	for i := range 2000 {
+		whole := wire.Draft{Under: invite.ID.Ref(), Payload: []byte{byte(i), byte(i >> 8)}}.Sign(channel, keyOf(0))
 		backlog = append(backlog, whole.Erase(channel, func(*wire.Message) bool { return true }))
 		redact.List = append(redact.List, whole.ID.Hash)
 	}
 	w.give(0, grant, redact.Sign(channel, rogue), record.Draft{Kind: record.Lower, Subject: grant.Subject, Role: record.Writer}.Sign(channel, owner))
 	config := w.members[0].exchange.Config
-	config.StoreAwaited = func(posts []wire.PostID) { config.Awaited = posts }
+	config.StoreAwaited = func(redacts []record.ID) { config.Awaited = redacts }
 	for run := range 10 {
 		exchange, logged := aclsync.New(config), 0
 		for i, b := range backlog {

@@ -61,8 +61,16 @@ func (s *State) Redacted(h Header) bool {
 
 // Excuses reports whether a neighbour may pass on such a message without its text. It may have erased that before it
 // heard that the Redact is void.
-func (s *State) Excuses(h Header) bool {
-	return slices.ContainsFunc(s.redacts[record.ID(h.Post)], func(redact *act) bool { return !s.spares(redact, h.Seat) })
+func (s *State) Excuses(h Header) bool { return s.Excuse(h) != nil }
+
+// Excuse returns a Redact for which Excuses is true, or nil.
+func (s *State) Excuse(h Header) *record.Record {
+	for _, redact := range s.redacts[record.ID(h.Post)] {
+		if !s.spares(redact, h.Seat) {
+			return redact.Record
+		}
+	}
+	return nil
 }
 
 // Posts returns those that a Redact names.
