@@ -31,6 +31,12 @@ func (k *Tracker) isUnmet(c link.Contact) bool { return k.find(c.ID) == nil && !
 // count here: nobody would ever say that another has left, and each Sync would wait for it.
 func (k *Tracker) AbsentAmong(former []*mesh.Peer) bool {
 	return !k.Crowd && !slices.ContainsFunc(k.member.Registered(), k.isUnmet) && !slices.ContainsFunc(k.Members, func(e folder.ListedMember) bool {
-		return k.misses(e) && !slices.ContainsFunc(former, func(p *mesh.Peer) bool { return idOf(p) == e.ID })
+		return (k.misses(e) || k.displaced(e)) && !slices.ContainsFunc(former, func(p *mesh.Peer) bool { return idOf(p) == e.ID })
 	})
+}
+
+// displaced reports whether a member counts as replaced only because another has its address now. It may well be switched off, and hold messages.
+func (k *Tracker) displaced(e folder.ListedMember) bool {
+	successor := func(other folder.ListedMember) bool { return !isReplaced(other) && other.ID.SharesDevice(e.ID) }
+	return isReplaced(e) && e.Seat == 0 && !k.mayBeOwn(e.ID) && !slices.ContainsFunc(k.Members, successor)
 }
