@@ -27,8 +27,9 @@ const (
 func (r *Reader) position(back int) Request {
 	m := r.config.Member
 	q := Request{Top: m.Top(), Floor: m.FetchFrom()}
-	passed := 0
+	passed, lowest := 0, q.Top+1
 	for id := range m.Latest {
+		lowest = min(lowest, id.Height)
 		if len(q.Recent) == recentBundles {
 			passed++
 		}
@@ -43,8 +44,8 @@ func (r *Reader) position(back int) Request {
 	}
 	if back == 0 {
 		q.Recent = append(q.Recent, r.highestHeads()...)
-	} else if len(q.Skip) <= back && len(q.Recent) == 0 { // the whole log is skipped
-		q.Top = 0
+	} else if len(q.Skip) <= back && len(q.Recent) == 0 { // the whole log is skipped, but it may be only the end of a long history
+		q.Top = lowest - 1
 	}
 	q.Recent = ascending(q.Recent)
 	for _, id := range m.Parked(0, math.MaxUint64) {
