@@ -3,10 +3,12 @@ package introducer
 import (
 	"bytes"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 )
@@ -68,27 +70,35 @@ func readNotice(r *wire.Reader) []byte { return r.Bytes(r.Count(maxNotice)) }
 // posting is the latest notice of one member.
 type posting struct {
 	by      link.MemberID
+	from    netip.Prefix
 	serial  uint64
 	expires mono.Time
 	notice  []byte
 }
 
-// post puts the notice of a listed member in the place of its last one, or else of the channel's oldest.
-func (t *table) post(now mono.Time, r *Register) {
-	board := t.boards[r.Topic]
+// post puts the notice of a listed member in the place of its last one, or else of the channel's oldest. As with members, a
+// network may have only as many notices as there are free places.
+func (t *table) post(now mono.Time, from netip.AddrPort, r *Register) {
+	board, network := t.boards[r.Topic], hosts.Network(from.Addr())
 	at := slices.IndexFunc(board, func(p posting) bool { return p.by == r.Member })
-	switch {
-	case len(r.Notice) == 0 || at >= 0 && bytes.Equal(board[at].notice, r.Notice):
+	if len(r.Notice) == 0 || at >= 0 && bytes.Equal(board[at].notice, r.Notice) || t.postedBy[network] >= maxMembers-t.postings {
 		return
-	case at >= 0 || len(board) == MaxNotices:
-		board = slices.Delete(board, max(at, 0), max(at, 0)+1)
-	case t.postings == maxMembers:
-		return
-	default:
-		t.postings++
 	}
-	t.boards[r.Topic] = append(board, posting{r.Member, t.nextSerial, now.Add(NoticeLife), slices.Clone(r.Notice)})
-	t.nextSerial++
+	if at >= 0 || len(board) == MaxNotices {
+		at = max(at, 0)
+		t.uncount(board[at])
+		board = slices.Delete(board, at, at+1)
+	}
+	t.boards[r.Topic] = append(board, posting{r.Member, network, t.nextSerial, now.Add(NoticeLife), slices.Clone(r.Notice)})
+	t.postedBy[network]++
+	t.postings, t.nextSerial = t.postings+1, t.nextSerial+1
+}
+
+func (t *table) uncount(p posting) {
+	t.postings--
+	if t.postedBy[p.from]--; t.postedBy[p.from] == 0 {
+		delete(t.postedBy, p.from)
+	}
 }
 
 // noticesFor returns the notices that are new to the sender of r, and its next cursor.
@@ -104,12 +114,14 @@ func (t *table) noticesFor(r *Register) (notices [][]byte, cursor uint64) {
 	return notices, cursor
 }
 
-// sweepNotices removes those that have expired, and those of channels with no member.
+// sweepNotices removes those that have expired, and those of channels with no member. Its result does not depend on the order of the topics.
 func (t *table) sweepNotices(now mono.Time) {
 	for topic, board := range t.boards {
-		left := slices.DeleteFunc(board, func(p posting) bool { return p.expires <= now || t.topics[topic] == nil })
-		t.boards[topic], t.postings = left, t.postings-len(board)+len(left)
-		if len(left) == 0 {
+		for len(board) > 0 && (board[0].expires <= now || t.topics[topic] == nil) {
+			t.uncount(board[0])
+			board = slices.Delete(board, 0, 1)
+		}
+		if t.boards[topic] = board; len(board) == 0 {
 			delete(t.boards, topic)
 		}
 	}

@@ -2,7 +2,9 @@ package introducer
 
 import (
 	"bytes"
+	"fmt"
 	"math"
+	"net/netip"
 	"reflect"
 	"testing"
 
@@ -43,7 +45,7 @@ func TestAMemberGetsEachOthersLastNoticeOnce(t *testing.T) {
 		expect(b.notify(3, 0, ""), "a2 b2")
 	}
 	b.Tick(b.now)
-	if expect(b.notify(3, 0, ""), ""); b.table.postings != 0 || len(b.table.boards) != 0 {
+	if expect(b.notify(3, 0, ""), ""); b.table.postings != 0 || len(b.table.boards)+len(b.table.postedBy) != 0 {
 		t.Errorf("%d notices are left", b.table.postings)
 	}
 }
@@ -60,5 +62,21 @@ func TestTheLongestBulletinFitsAPacket(t *testing.T) {
 	tooLong := Register{Reads: true, Notice: make([]byte, maxNotice+1)}
 	if _, err := parseRegister(tooLong.Append(nil)); err == nil {
 		t.Error("a longer notice is taken")
+	}
+}
+
+func TestOneNetworkCannotTakeAllTheRoomForNotices(t *testing.T) {
+	b := newBench(t)
+	b.table.postings = maxMembers - 100 // those of other networks
+	post := func(from string, topic int) bool {
+		r := Register{Topic: link.Topic{byte(topic)}, Notice: []byte("x")}
+		b.table.post(b.now, netip.MustParseAddrPort(from), &r)
+		return len(b.table.boards[r.Topic]) == 1
+	}
+	for topic := range 200 {
+		post(fmt.Sprint("192.0.2.1:", 1+topic), topic)
+	}
+	if len(b.table.boards) != 50 || !post("198.51.100.1:7", 200) {
+		t.Errorf("one host has left %d notices, or another can leave none", len(b.table.boards))
 	}
 }

@@ -208,7 +208,7 @@ func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) (prov
 	if answer.Rank = s.table.list(now, from, m); answer.Rank == Unlisted {
 		s.stats.Unlisted++
 	} else {
-		s.table.post(now, m)
+		s.table.post(now, from, m)
 	}
 	if m.Reads {
 		answer.Young = now.Sub(s.started) < Infancy
