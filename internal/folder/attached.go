@@ -1,0 +1,10 @@
+package folder
+
+import "kestrel.example/skein/internal/format/wire"
+
+// Attached is what a member that has attached a fleet needs to give it the channel's ticket again.
+type Attached struct {
+	Fleet       wire.Key `json:"fleet"`
+	Token       []byte   `json:"token"`
+	Introducers []string `json:"introducers,omitempty"`
+}
