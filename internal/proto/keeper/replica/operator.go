@@ -30,6 +30,8 @@ type Status struct {
 	Stuck   int `json:"stuck"`
 	// Unfilled counts the seats in which this disk has never been ready.
 	Unfilled int `json:"unfilled"`
+	// Writing is true while it writes its record, as it does when the operator asks. A fault of the disk then shows in the next status.
+	Writing bool `json:"writing,omitempty"`
 	// Behind counts the channels in which it lacks what some sibling has, for the sibling with the most.
 	Behind int `json:"behind"`
 	// PushesResuming counts the channels for which it has yet to learn, since its start, how far they were pushed.
@@ -89,7 +91,7 @@ type Loss struct {
 // PublishRequest gives a keeper a list. Anybody may. The operator gets a Status in JSON for it, as for the two below.
 func PublishRequest(list *fleet.List) []byte { return append([]byte{kindPublish}, list.Raw...) }
 
-// StatusRequest changes nothing.
+// StatusRequest changes nothing, but has the keeper try its disk.
 func StatusRequest() []byte { return []byte{kindStatus} }
 
 // AcceptLossRequest has a keeper go on in the shards that are stuck, or wait for a silent keeper, with what is left of them.
@@ -123,6 +125,7 @@ func (s *Seats) ServeFrom(now mono.Time, caller fleet.Keeper, request []byte) []
 	if from != s.list.Fleet {
 		return nil
 	}
+	s.probe(now)
 	answer, _ := json.Marshal(s.Status(now)) //nolint:errchkjson // it fails only for a year past 9999
 	return answer
 }
@@ -158,7 +161,7 @@ func (s *Seats) Status(now mono.Time) Status {
 	if status.DiskError == "" && s.saveErr != nil {
 		status.DiskError = s.saveErr.Error()
 	}
-	status.PollsReplaced = s.pollsReplaced
+	status.PollsReplaced, status.Writing = s.pollsReplaced, s.writing || s.saveAt <= now
 	status.Unconfirmed = now > s.confirmedAt.Add(fenceAfter)
 	for i := range s.shards {
 		sh := &s.shards[i]

@@ -12,6 +12,9 @@ import (
 // saveRetry is how soon a record that could not be written is tried again.
 const saveRetry = time.Second
 
+// probeLife is how long a write that has worked shows the operator that the disk works.
+const probeLife = 3 * time.Second
+
 // Record is what a keeper stores about its seats. It is kept as JSON, so the names are a format.
 type Record struct {
 	List []byte `json:"list"`
@@ -65,9 +68,10 @@ type saving struct {
 	offered *fleet.List
 	saveAt  mono.Time
 	writing bool
-	// stored is the Whole that is on disk, and saveErr the result of the last write.
+	// stored is the Whole that is on disk, and saveErr the result of the last write, which ended at savedAt.
 	stored  [fleet.Shards]uint64
 	saveErr error
+	savedAt mono.Time
 }
 
 // Offer takes a list if it is a later one of the fleet. It takes effect only once it is on disk. Otherwise two restarts
@@ -75,6 +79,13 @@ type saving struct {
 func (s *Seats) Offer(now mono.Time, list *fleet.List) {
 	if list.Supersedes(cmp.Or(s.offered, s.list)) {
 		s.offered, s.saveAt = list, now
+	}
+}
+
+// probe has the record written, unless it has just been. An idle keeper would otherwise not know that its disk has failed.
+func (s *Seats) probe(now mono.Time) {
+	if !s.writing && (s.savedAt == 0 || now.Sub(s.savedAt) >= probeLife) {
+		s.saveAt = min(s.saveAt, now)
 	}
 }
 
@@ -91,7 +102,7 @@ func (s *Seats) save() {
 	s.saveAt, s.writing = mono.Never, true
 	record := s.record
 	s.host.Save(record, func(now mono.Time, err error) {
-		if s.writing, s.saveErr = false, err; err != nil {
+		if s.writing, s.saveErr, s.savedAt = false, err, now; err != nil {
 			s.saveAt = now.Add(saveRetry)
 		} else if s.stored = record.Whole; list != s.list {
 			s.adopt(now, list)
