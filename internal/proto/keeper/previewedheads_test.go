@@ -12,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/feed/preview"
+	"kestrel.example/skein/internal/store"
 )
 
 // These tests are about which previewed heads a member's next message cites.
@@ -81,6 +82,8 @@ func TestSummariesOfTrimmedHeadsDoNotPileUp(t *testing.T) {
 		ann.pushOut(bob.summarise())
 	}
 	last := bob.summarise()
+	bob = bob.restart()
+	bob.phone.Sleep(w.now)
 	if _, deps := bob.cites("hello"); !slices.Equal(deps, []wire.ID{last}) {
 		t.Errorf("it cites %v, and not just %v", deps, last)
 	}
@@ -162,6 +165,56 @@ func TestAMessageAfterARejoinFollowsAPushFromBeforeIt(t *testing.T) {
 	}
 }
 
+// outrunMemory has an author write more messages than a node with a small limit remembers the IDs of.
+func (m member) outrunMemory(reader member) {
+	w := m.phone.w
+	for range 15 {
+		for range 1000 {
+			m.send("a")
+		}
+		last := m.keep("b")
+		w.within(time.Minute, "the news", func() bool { return reader.Holds(last) })
+		w.run(3 * time.Second)
+	}
+}
+
+// One keeper never gets Cy's question, which is lower than all that it remembers. Dan's summary is as low, and is truly forgotten.
+func TestOnlyAnOldPreviewedHeadPassesForForgotten(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, cy := trimmingKeepers(w)
+	dan := w.attached(1)
+	w.sleep(dan)
+	ann.keep("old")
+	old := dan.summarise()
+	ann.outrunMemory(ann)
+	dan.summarise()
+	if _, deps := dan.cites("hello"); slices.Contains(deps, old) {
+		t.Error("a forgotten head is still cited")
+	}
+
+	bob := w.attached(1)
+	bob.skip()
+	bob.glance()
+	w.sleep(ann)
+	lone, others := w.keepers[0], w.hold
+	entry := must(lone.Channel(bob.ID()).ReadBefore(lone.Channel(bob.ID()).End(), make([]store.Entry, 0, 100)))[0]
+	w.drop(func(p packet) bool {
+		return others(p) || lone.withSibling(p) || p.from == cy.phone.addr && p.to == lone.addr
+	})
+	question := cy.send("question")
+	cy.phone.Wake(w.now)
+	w.within(time.Second, "the keeping", func() bool { return cy.Kept(question) })
+	w.sleep(cy)
+	bob.previewID(question)
+	if page := bob.page(preview.Request{Span: preview.Before, Position: entry.Position, Limit: 10, Bytes: 10_000}); slices.Contains(page.Heads, question) {
+		t.Fatal("the page is not that of the keeper which is cut off")
+	}
+	if _, deps := bob.cites("answer"); !slices.Contains(deps, question) {
+		t.Errorf("the answer cites %v, without %v", deps, question)
+	}
+}
+
 // Cy's question is lower than all that Bob remembers, and yet new.
 func TestAReplyWaitsForAPushedMessageThatWasWrittenFarBehind(t *testing.T) {
 	t.Parallel()
@@ -171,14 +224,7 @@ func TestAReplyWaitsForAPushedMessageThatWasWrittenFarBehind(t *testing.T) {
 	w.sleep(cy)
 	w.onlyCallKeepers()
 	old := ann.keep("old")
-	for range 15 {
-		for range 1000 {
-			ann.send("a")
-		}
-		last := ann.keep("b")
-		w.within(time.Minute, "the news", func() bool { return bob.Holds(last) })
-		w.run(3 * time.Second)
-	}
+	ann.outrunMemory(bob)
 	w.sleep(bob)
 	bob.openPush(ann, old)
 	bob.send("he has had that")

@@ -34,11 +34,13 @@ type Seen struct {
 type notedPage struct {
 	heads   []wire.ID
 	entries []store.Entry
+	// superseded holds the earlier heads that those cover.
+	superseded []wire.ID
 }
 
 // NewSeen takes up what the settings hold.
 func NewSeen(log *store.Store, settings *folder.Settings, amend func(func(*folder.Settings))) *Seen {
-	s := &Seen{log: log, settings: settings, amend: amend, heads: slices.Clone(settings.Previewed)}
+	s := &Seen{log: log, settings: settings, amend: amend, heads: settings.PreviewedHeads()}
 	s.spared = settings.Spared
 	for _, b := range log.Outbox() {
 		s.Saved(b)
@@ -55,13 +57,14 @@ func (s *Seen) Note(page *Reply) (done func(error), wait bool) {
 	// Only with an entry has a second keeper confirmed the heads.
 	takesHeads := slices.ContainsFunc(page.Entries, func(e store.Entry) bool { return !s.log.Had(e.Message.ID) }) ||
 		len(page.Entries) > 0 && slices.ContainsFunc(s.pushed(), covers)
-	var heads []wire.ID
+	var heads, superseded []wire.ID
 	if takesHeads {
 		heads = slices.DeleteFunc(slices.Clone(page.Heads), s.log.Had)
+		superseded = slices.DeleteFunc(s.Heads(), func(id wire.ID) bool { return !covers(id) || slices.Contains(heads, id) })
 	}
 	wait = slices.ContainsFunc(heads, func(id wire.ID) bool { return !slices.Contains(s.heads, id) && !slices.Contains(s.cited, id) })
-	noted := &notedPage{heads, page.Entries}
-	if s.storing = append(s.storing, noted); wait {
+	noted := &notedPage{heads, page.Entries, superseded}
+	if s.storing = append(s.storing, noted); wait || len(superseded) > 0 {
 		s.store()
 	}
 	return func(err error) {
@@ -114,8 +117,9 @@ func (s *Seen) Looked(before, keepers []wire.ID) {
 // store keeps the heads that a message in the outbox cites, even if that is not saved yet.
 func (s *Seen) store() {
 	all := slices.Concat(s.Heads(), s.cited)
+	var superseded []wire.ID
 	for _, page := range s.storing {
-		all = append(all, page.heads...)
+		all, superseded = append(all, page.heads...), append(superseded, page.superseded...)
 	}
 	for _, b := range s.log.Outbox() {
 		for _, id := range b.Cites {
@@ -125,15 +129,21 @@ func (s *Seen) store() {
 		}
 	}
 	all = slices.DeleteFunc(ascending(all), s.log.Had)
-	s.amend(func(settings *folder.Settings) { settings.Previewed = all })
+	s.amend(func(settings *folder.Settings) { settings.Previewed, settings.Superseded = all, superseded })
 }
 
 // Heads returns what the member's next message must cite beside the heads of its log, in ascending order.
 func (s *Seen) Heads() []wire.ID { return slices.DeleteFunc(slices.Clone(s.heads), s.log.Had) }
 
-// Noted returns the Noted of a request.
+// Noted returns the Noted of a request. A keeper takes IDs that it does not remember for old if all of them are low, so the list has a high
+// one to show how old they are. The top of an earlier page is among the heads, or else the log has got that far. Nothing shows the age of a push.
 func (s *Seen) Noted() []wire.ID {
-	ids := append(s.pushed(), s.Heads()...)
+	ids, logged := s.Heads(), s.log.DurableHeads()
+	if pushed := s.pushed(); len(pushed) > 0 {
+		ids = slices.Concat([]wire.ID{{Height: wire.MaxHeight}}, pushed, ids)
+	} else if len(ids) > 0 && len(logged) > 0 && logged[len(logged)-1].Height > ids[len(ids)-1].Height {
+		ids = slices.Concat(logged[len(logged)-1:], ids)
+	}
 	return ids[:min(len(ids), MaxIDs)]
 }
 

@@ -34,7 +34,7 @@ func (h *Holdings) Former(d Departure) folder.Former {
 	if id, ok := h.outbox.LastEarly(); ok { // the keepers have it, though no head of the log covers it
 		heads = recovery.Highest(math.MaxInt, heads, []wire.ID{id})
 	}
-	readElsewhere := slices.Concat(h.settings.Previewed, slices.DeleteFunc(slices.Clone(h.settings.Pushed), h.store.GivenUp))
+	readElsewhere := slices.Concat(h.settings.PreviewedHeads(), slices.DeleteFunc(slices.Clone(h.settings.Pushed), h.store.GivenUp))
 	heads = recovery.Highest(math.MaxInt, heads, slices.DeleteFunc(readElsewhere, h.store.Had))
 	if d.LastCopy {
 		former.GoneUnder = max(former.GoneUnder, h.store.Top()+1)
