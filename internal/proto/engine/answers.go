@@ -34,6 +34,7 @@ func (c *Channel) NotePushed(m *wire.Message) error {
 	if c.seen.Shown(m.ID) || c.store.Recalls(m) {
 		return nil
 	}
+	c.seen.TakeSkipped()
 	pushed, room := c.composer.WithPushed(m.ID)
 	if !room {
 		return ErrFull
@@ -50,6 +51,7 @@ func (c *Channel) storePushed(pushed []wire.ID) {
 
 // checkPushed returns an error while the log lacks such a message.
 func (c *Channel) checkPushed() error {
+	c.seen.TakeSkipped()
 	pushed := c.composer.Pushed()
 	if c.storePushed(pushed); len(pushed) == 0 {
 		return nil

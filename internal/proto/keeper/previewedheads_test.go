@@ -239,3 +239,23 @@ func TestAReplyWaitsForAPushedMessageThatWasWrittenFarBehind(t *testing.T) {
 		t.Error("the reply does not follow the question")
 	}
 }
+
+func TestAReplyFollowsAPushedMessageThatASkipHasGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, syncs := range []bool{false, true} {
+		w := newWorld(t)
+		ann, bob, ids := w.sleeperWithBacklog()
+		question := ids[3]
+		bob.openPush(ann, question)
+		ann.bulk()
+		ann.backlog()
+		if bob.skip(); syncs {
+			bob.pause(false)
+			bob.glance()
+		}
+		_, deps := bob.cites("reply")
+		if followed := len(deps) > 0 && deps[len(deps)-1].Height >= question.Height; !followed || syncs && slices.Contains(deps, question) {
+			t.Errorf("after a sync: %v, the reply to %v cites %v", syncs, question, deps)
+		}
+	}
+}

@@ -87,6 +87,17 @@ func (s *Seen) pushed() []wire.ID {
 	return slices.DeleteFunc(slices.Clone(s.settings.Pushed), func(id wire.ID) bool { return !s.lacks(id) })
 }
 
+// TakeSkipped has the next message cite the pushed ones that a skip has given up, as if they were previewed heads. The keeper that
+// has split its log has had them, and until the next look nothing in this log follows them.
+func (s *Seen) TakeSkipped() {
+	skipped := func(id wire.ID) bool { return s.log.Reason(id).OfSkip() }
+	if ids := slices.DeleteFunc(slices.Clone(s.settings.Pushed), func(id wire.ID) bool { return !skipped(id) }); len(ids) > 0 {
+		s.heads = ascending(append(ids, s.heads...))
+		s.store()
+		s.dropPushed(skipped)
+	}
+}
+
 func (s *Seen) dropPushed(followed func(wire.ID) bool) {
 	if slices.ContainsFunc(s.settings.Pushed, followed) {
 		rest := slices.DeleteFunc(slices.Clone(s.settings.Pushed), followed)
