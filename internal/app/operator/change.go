@@ -71,6 +71,8 @@ func checkChange(present, next *fleet.List, reports []Report) error {
 			return fmt.Errorf("%w: the keeper at %v has another list %d", ErrRisky, r.Addr, present.Number)
 		case source && (!r.has(present) || r.Status.Unfilled > 0):
 			return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
+		case (source || needed[i]) && r.Status.Writing && r.Status.DiskError == "":
+			return fmt.Errorf("%w: the keeper at %v has yet to show that its disk works", ErrRisky, r.Addr)
 		case source && r.Status.Filling+r.Status.Stuck+r.Status.Broken > 0, // the one that goes may have the last sound copy
 			(source || needed[i]) && r.Status.DiskError != "": // it could not store the list
 			return fmt.Errorf("%w: the keeper at %v is %s", ErrRisky, r.Addr, Describe(r.Status))

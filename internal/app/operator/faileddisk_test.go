@@ -21,13 +21,14 @@ func TestAChangeIsRefusedIfItNeedsAKeeperWhoseDiskFails(t *testing.T) {
 	Check(present.Sign(key))
 	for _, c := range []struct {
 		replaced, failing byte
+		untried           byte
 		want              error
-	}{{1, 0, nil}, {1, 1, nil}, {1, 2, ErrRisky}, {1, 4, ErrRisky}} {
+	}{{1, 0, 0, nil}, {1, 1, 0, nil}, {1, 2, 0, ErrRisky}, {1, 4, 0, ErrRisky}, {1, 0, 3, ErrRisky}} {
 		next := present.Next()
 		Check(errors.Join(next.Replace(wire.Key{c.replaced}, keeper(4)), next.Sign(key)))
 		var reports []Report
 		for _, k := range next.Keepers {
-			status := &replica.Status{List: present.Number}
+			status := &replica.Status{List: present.Number, Writing: k.Key[0] == c.untried}
 			if k.Key[0] == c.failing {
 				status.DiskError = "read-only file system"
 			}
