@@ -63,8 +63,13 @@ func (m *member) attaches(s *seat) bool {
 	if at == 0 {
 		return true
 	}
-	first := slices.IndexFunc(s.members, func(phone int32) bool { return m.run.schedule.Remains(int(phone)) })
-	return first >= 0 && int(s.members[first]) == m.index && m.clock >= m.run.scenario.Start().Add(at)
+	return m.run.attacher(s.room) == m.index && m.clock >= m.run.scenario.Start().Add(at)
+}
+
+// attacher returns the one member that attaches the fleet, where not all do. Brief sleepers need keepers, so theirs is one that remains.
+func (r *run) attacher(room *room) int {
+	first := slices.IndexFunc(room.members, func(phone int32) bool { return !r.scenario.Sleep.Brief || r.schedule.Remains(int(phone)) })
+	return int(room.members[max(first, 0)])
 }
 
 // planAttach has a running app attach at that time. One that is down does so when it starts.
