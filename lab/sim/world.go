@@ -195,7 +195,13 @@ func (w *world) last(h *host, do func() error) {
 	w.quorumCalls = append(w.quorumCalls, quorumCall{mono.Never, h.index, do})
 }
 
-func (w *world) runQuorumCalls() error {
+// runQuorumCalls turns a panic into an error too.
+func (w *world) runQuorumCalls() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("between windows, at %v: %v\n%s", time.Duration(w.now), cause, debug.Stack())
+		}
+	}()
 	quorumCalls := w.quorumCalls
 	w.quorumCalls = nil
 	slices.SortStableFunc(quorumCalls, func(a, b quorumCall) int {
