@@ -21,16 +21,16 @@ const estimateError = 0.2
 
 // outset is what an app had when its node began to count.
 type outset struct {
-	at        time.Duration
-	key       wire.Key
-	read      *bitset
-	skipped   []wire.ID
-	previewed []plan.Seq
+	at      time.Duration
+	key     wire.Key
+	read    *bitset
+	skipped []wire.ID
 }
 
 func (m *member) outsetOf(s *seat) outset {
-	skipped := slices.DeleteFunc(slices.Clone(s.channel.Status().Gaps), func(id wire.ID) bool { return !s.channel.SkippedOver(id) })
-	return outset{time.Duration(m.clock), m.node.Key(), s.read.clone(), skipped, slices.Clone(s.previewed)}
+	// A spared message may lie among the newest, so it does not stand for what it follows.
+	skipped := slices.DeleteFunc(slices.Clone(s.channel.Status().Gaps), func(id wire.ID) bool { return !s.channel.SkippedOver(id) || s.channel.Spared(id) })
+	return outset{time.Duration(m.clock), m.node.Key(), s.read.clone(), skipped}
 }
 
 // mayCount returns other authors' messages that some keeper has had, and that the app had neither read nor skipped.
@@ -40,7 +40,7 @@ func (f *keeperFleet) mayCount(s *seat, o outset) (messages []*wire.Message) {
 		skipped.addSeqs(s.lineage.ancestors(id, &walked))
 	}
 	for seq, id := range s.lineage.bySeq {
-		if len(f.rooms[s.id].hadBy[id]) == 0 || o.read.has(seq) || skipped.has(seq) && !slices.Contains(o.previewed, plan.Seq(seq)) {
+		if len(f.rooms[s.id].hadBy[id]) == 0 || o.read.has(seq) || skipped.has(seq) && !slices.Contains(s.previewed, plan.Seq(seq)) {
 			continue
 		}
 		if message := s.lineage.kin[id].message; message.Author != o.key {

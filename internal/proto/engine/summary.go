@@ -32,10 +32,13 @@ func (c *Channel) knownTop() uint64 {
 	return top
 }
 
+// Spared reports whether id is a gap that a skip has made for the sake of a preview. The member still fetches it.
+func (c *Channel) Spared(id wire.ID) bool { return c.store.Reason(id) == store.Previewed }
+
 // NewCheck implements rpc.Previewer.
 func (v *visited) NewCheck(asked preview.Request) *preview.Check {
 	c := (*Channel)(v)
-	previewed := slices.DeleteFunc(c.store.AllGivenUp(), func(id wire.ID) bool { return c.store.Reason(id) != store.Previewed || c.store.Has(id) })
+	previewed := slices.DeleteFunc(c.store.AllGivenUp(), func(id wire.ID) bool { return !c.Spared(id) || c.store.Has(id) })
 	return preview.NewCheck(asked, previewed, c.isNews)
 }
 
@@ -48,7 +51,7 @@ func (c *Channel) isNews(l *preview.Listed) bool {
 	case c.watermark.Standing(l.ID) != watermark.Owed:
 		return false
 	case c.store.GivenUp(l.ID):
-		return c.store.Reason(l.ID) == store.Previewed || c.store.Reason(l.ID) == store.Unspread
+		return c.Spared(l.ID) || c.store.Reason(l.ID) == store.Unspread
 	case l.Header != nil:
 		return c.watermark.StandingOf(l.Header) == watermark.Owed && !c.store.SkipCovers(l.Header)
 	case l.Chain != nil:
