@@ -43,8 +43,8 @@ func (c *Channel) Preview(now mono.Time, asked preview.Request, done func(*previ
 	c.node.now = now
 	defer c.node.settle()
 	asked.Noted = c.seen.Noted()
-	if asked.Span == preview.Summary && !c.left && !c.cutting {
-		c.describeLog(&asked)
+	if asked.Span == preview.Summary {
+		asked.Enough = preview.Enough
 	}
 	return c.fetchPage(asked, forPage(done), func(page *preview.Reply) { c.showPage(page, forPage(done)) })
 }
@@ -56,7 +56,20 @@ func forPage(done func(*preview.Reply, error)) func(*preview.Reply, error) {
 func (c *Channel) fetchPage(asked preview.Request, failed func(*preview.Reply, error), got func(*preview.Reply)) (stop func()) {
 	q := &query{fail: func(err error) { failed(nil, err) }}
 	var page *preview.Reply
+	undescribed := asked.Span == preview.Summary && asked.Enough > 0
 	q.tick = func(now mono.Time) bool {
+		switch {
+		case !undescribed:
+		case c.choosingStart() && !c.Awake():
+			q.fail(errNoStart)
+			return true
+		case c.choosingStart() || c.cutting:
+			q.Recheck(now)
+			return false
+		default:
+			undescribed = false
+			q.Describe(c.describeLog)
+		}
 		if page == nil {
 			var err error
 			if page, err = q.Tick(now); err != nil {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrel.example/skein/internal/format/wire"
@@ -8,6 +9,8 @@ import (
 	"kestrel.example/skein/internal/proto/member/watermark"
 	"kestrel.example/skein/internal/store"
 )
+
+var errNoStart = fmt.Errorf("%w: the node has joined from now, and cannot tell what is new until it has found its start: wake the channel", ErrBusy)
 
 // KnowsOfKeepers reports whether the member has a fleet, or its invite or a neighbour has named one.
 func (c *Channel) KnowsOfKeepers() bool {
@@ -17,7 +20,7 @@ func (c *Channel) KnowsOfKeepers() bool {
 // describeLog adds to the request for a summary what the keeper must know of the member's log.
 func (c *Channel) describeLog(asked *preview.Request) {
 	asked.Landmarks, asked.Floor = preview.Landmarks(c.store, c.node.Key()), c.unlistedUnder()
-	asked.Top, asked.Enough = c.knownTop(), preview.Enough
+	asked.Top = c.knownTop()
 }
 
 // unlistedUnder returns the height under which the member has trimmed or skipped history without keeping its IDs.
@@ -38,22 +41,21 @@ func (c *Channel) Spared(id wire.ID) bool { return c.store.Reason(id) == store.P
 // NewCheck implements rpc.Previewer.
 func (v *visited) NewCheck(asked preview.Request) *preview.Check {
 	c := (*Channel)(v)
-	previewed := slices.DeleteFunc(c.store.AllGivenUp(), func(id wire.ID) bool { return !c.Spared(id) || c.store.Has(id) })
-	return preview.NewCheck(asked, previewed, c.isNews)
+	awaited := slices.DeleteFunc(c.store.AllGivenUp(), func(id wire.ID) bool { return c.watermark.Wants(id) != watermark.AsMessage })
+	return preview.NewCheck(asked, awaited, c.isNews)
 }
 
 // isNews reports whether the member is owed something that a keeper has listed. Old history that it has passed over for lack of room
-// is owed too, but is no news. A message that a skip has spared for the sake of a preview is.
+// is owed too, but is no news. A gap that it asks for along with the news is.
 func (c *Channel) isNews(l *preview.Listed) bool {
+	unsynced := c.store.Unsynced(l.ID) // the app cannot read it yet, and a failed commit may still drop it
 	switch {
-	case c.store.Unsynced(l.ID): // the app cannot read it yet, and a failed commit may still drop it
-		return true
-	case c.watermark.Standing(l.ID) != watermark.Owed:
-		return false
 	case c.store.GivenUp(l.ID):
-		return c.Spared(l.ID) || c.store.Reason(l.ID) == store.Unspread
+		return c.watermark.Wants(l.ID) == watermark.AsMessage
+	case !unsynced && c.watermark.Standing(l.ID) != watermark.Owed:
+		return false
 	case l.Header != nil:
-		return c.watermark.StandingOf(l.Header) == watermark.Owed && !c.store.SkipCovers(l.Header)
+		return (unsynced || c.watermark.StandingOf(l.Header) == watermark.Owed) && !c.store.SkipCovers(l.Header)
 	case l.Chain != nil:
 		return !c.store.PassedOver(l.ID, *l.Chain)
 	default:

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -174,6 +175,53 @@ func TestASummaryCountsWhatASkipHasSparedForAPreview(t *testing.T) {
 	if brought := int(bob.End().Index - had); count != brought || !bob.Holds(ids[3]) {
 		t.Errorf("the summary counts %d, and the Sync brings %d", count, brought)
 	}
+}
+
+func TestASummaryWaitsForTheStartOfAMemberFromNow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann := w.attached(1)
+	ann.say(80)
+	w.run(30 * time.Second)
+	bob := w.joinFromNow()
+	w.run(30 * time.Second)
+	ann.say(3)
+	bob = bob.restartWith(w.list)
+	bob.phone.Sleep(w.now)
+	result := errRunning
+	bob.Preview(w.now, preview.Request{Span: preview.Summary, Limit: 1}, func(_ *preview.Reply, err error) { result = err })
+	if w.run(time.Second); !errors.Is(result, engine.ErrBusy) {
+		t.Fatalf("asleep, he gets %v", result)
+	}
+	bob.phone.Wake(w.now)
+	if count := bob.summary().New; count > 3 {
+		t.Errorf("the summary counts %d", count)
+	}
+}
+
+// Only Cy's second message gets through before his phone dies, and Bob gives the first up.
+func TestASummaryListsAMissingMessageThatHasTurnedUp(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	c.bob.pause(false)
+	c.cy.pause(false)
+	c.run(20 * time.Second)
+	c.hold = func(p packet) bool {
+		c.held = nil
+		return p.from == c.cy.phone.addr && (len(p.data) > 700 || p.to != c.bob.phone.addr)
+	}
+	mention := must(c.cy.Submit(c.now, "", make([]byte, 3000), []wire.Key{c.bob.phone.Key()})).ID
+	c.run(time.Second)
+	short := c.cy.send("short")
+	c.within(20*time.Second, "the short message", func() bool { return c.bob.Status().Parked > 0 })
+	c.cy.phone.cutOff = true
+	c.within(2*time.Minute, "the report", func() bool { return slices.Contains(c.bob.Status().Missing, mention) })
+	must(0, c.bob.GiveUp(c.now))
+	c.reaches(10*time.Second, short, c.bob)
+	c.bob.phone.Sleep(c.now)
+	c.hold, c.cy.phone.cutOff = nil, false
+	c.within(time.Minute, "the keeping", func() bool { return c.holders(1, mention) == len(c.keepers) })
+	c.bob.wantSummary(1, mention)
 }
 
 func TestASummaryLooksPastVoidSpam(t *testing.T) {

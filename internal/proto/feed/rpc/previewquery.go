@@ -78,6 +78,9 @@ func NewQuery(now mono.Time, config Config, list *fleet.List, member Previewer, 
 	return q
 }
 
+// Describe has the member add to the request what a summary must say of its log. It must precede the first Tick.
+func (q *Query) Describe(add func(*preview.Request)) { add(&q.asked) }
+
 // Cancel ends its calls.
 func (q *Query) Cancel() { q.cancel(q.Sessions) }
 
@@ -264,5 +267,5 @@ func (q *Query) ask(now mono.Time, seat int, k kind, fields []byte, read func(mo
 	v.call.Urgent = true
 }
 
-// Recheck makes the Deadline of a query that has ended come soon, for an owner that waits for its disk.
+// Recheck makes the Deadline come soon, for an owner that waits for something else before or after the calls.
 func (q *Query) Recheck(now mono.Time) { q.due = now.Add(storingPause) }
