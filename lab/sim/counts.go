@@ -69,7 +69,7 @@ func (m *member) mustCount(s *seat, summary *preview.Reply, messages []*wire.Mes
 		// A keeper may have trimmed it, or have a record that has yet to reach the member.
 		unseen := slices.ContainsFunc(f.rooms[s.id].hadBy[id], func(host int) bool {
 			k := f.keepers[host-m.run.phones]
-			return k.node == nil || !k.holds(s.id, id) || hides(k.node.Channel(s.id), message)
+			return k.node == nil || k.node.Channel(s.id) == nil || !k.holds(s.id, id) || hides(k.node.Channel(s.id), message)
 		})
 		had := s.ever.has(seq) || s.notOwed.has(seq) || m.holds(s.id, id)
 		return !named.has(seq) || id.Height < summary.WholeFrom || unseen || had || tries[message.Post()] > 1 || hides(s.channel, message)
