@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -76,6 +78,26 @@ func TestALaggardsHeadPushesOutNoNews(t *testing.T) {
 	dan.retain(0, 0)
 	ann.wake()
 	dan.hears(15*time.Minute, append(album, lines...)...)
+}
+
+// Dan's folder is made to look as an earlier release left it: it has line 30, and no gap for line 29.
+func TestAHoleThatAnEarlierReleaseLeftIsRefilled(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, dan := s.pair()
+	dan.retain(100<<20, 0)
+	_, lines := pastAStream(s, []*person{ann}, 2, 20*time.Second, dan)
+	settings := dan.channel.Settings()
+	dan.kill()
+	ann.restart()
+	log, err := folder.OnDisk(dan.disk, storyCodec, storySecret.Channel())
+	s.expect(err == nil, "the log opens: %v", err)
+	settings.CitesChecked = false
+	err = errors.Join(log.Append(ann.channel.Bundle(lines[29])), log.Flush(), log.Close(), folder.SaveSettings(dan.disk, settings))
+	s.expect(err == nil, "the line is stored: %v", err)
+	dan.restart()
+	dan.hears(5*time.Minute, lines...)
+	s.expect(dan.channel.Settings().CitesChecked, "the search is not repeated")
 }
 
 // A cut names only its latest 256 bursts, so Dan's does not name Eve's head.

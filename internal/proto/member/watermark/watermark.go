@@ -51,6 +51,8 @@ type Watermark struct {
 	low       lowBranch
 	holes     holes
 	siblings  siblingTops
+	// searchedUpTo is how far FindOldHoles has come.
+	searchedUpTo wire.ID
 	// refillsUntil is when a refill counts as over, if nothing more comes for it.
 	refillsUntil mono.Time
 }
