@@ -113,6 +113,8 @@ type Effects struct {
 	// Onward holds the neighbours to tell of what is parked behind a missing ID, since no summary names that. Either they
 	// no longer wait for the ID, or they may not know that it is lost.
 	Onward []*mesh.Peer
+	// AskKeepers is true if a gap has opened that the keepers have probably trimmed. Between two looks nothing else would ask them.
+	AskKeepers bool
 	// StartFailed is true if a neighbour has not supplied the cut for a start from now.
 	StartFailed bool
 	// SkipMarkers are to be stored, and applied in this order.

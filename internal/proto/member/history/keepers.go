@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/mesh"
@@ -60,7 +61,7 @@ func (h *History) noteWord(id wire.ID, w word) {
 // weighKeepers corrects a gap's finding for who has said what.
 func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 	f, keeps := &g.finding, h.member.Keeps()
-	g.expiredAtKeepers = !keeps && f.Remote && h.member.IsUnderSkip(g.id) && h.keepersPast(g.id, peers) >= 2
+	g.expiredAtKeepers = f.Remote && h.hasExpired(g.id, peers)
 	if !f.Running {
 		return
 	}
@@ -81,6 +82,16 @@ func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 			return !h.member.IsKeeper(p) || h.searcher.stanceOf(p, g.id) != frame.Forgot
 		})
 	}
+}
+
+// hasExpired reports whether two keepers have trimmed id, and there is no reason to wait for another holder. For a phone that goes for
+// an ID under history that it has gone past. For a keeper it goes for one older than it remembers, which a client has disclaimed.
+func (h *History) hasExpired(id wire.ID, peers []*mesh.Peer) bool {
+	if !h.member.Keeps() {
+		return h.member.IsUnderSkip(id) && h.keepersPast(id, peers) >= fleet.Quorum
+	}
+	byClient := slices.ContainsFunc(h.words[id], func(w word) bool { return !w.sibling })
+	return byClient && h.member.Stance(id) == frame.Unsure && 1+h.keepersPast(id, peers) >= fleet.Quorum
 }
 
 // keepersPast counts the keepers among the neighbours that have trimmed id, or no longer remember IDs so old.
