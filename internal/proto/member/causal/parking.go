@@ -14,7 +14,7 @@ const keptRoom = 32
 type parked struct {
 	*wire.Contents
 	Origin
-	raw      []byte
+	raw      []byte // nil in a stub
 	messages int
 	// watched holds the cites that it was last found to lack, and lacks counts those still to come.
 	watched []wire.ID

@@ -1,0 +1,51 @@
+package causal_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/member/causal"
+)
+
+// The carrier's bundles follow a message that this member misses. The messages in them do not, and take ten times its buffer.
+func TestIndependentMessagesFlowPastAMissingOneWithoutEnd(t *testing.T) {
+	m := newMember(t, 1)
+	m.graph.SetRoom(1 << 20)
+	write := func(size int, deps ...wire.ID) *wire.Bundle {
+		return wire.Draft{Deps: deps, Payload: make([]byte, size)}.Sign(wire.ChannelID{}, author)
+	}
+	missing, last := write(1), write(2)
+	m.add(last, 0)
+	chain := []*wire.Bundle{missing}
+	for i := range 200 {
+		last = write(50_000, last.ID)
+		b := wire.NewPacked(wire.ChannelID{}, author, []wire.ID{chain[i].ID}, []*wire.Message{&last.Messages[0]})
+		chain = append(chain, b)
+		m.add(b, 0)
+		if err := m.graph.Unpack(math.MaxUint64); err != nil || !m.has[last.ID] {
+			t.Fatalf("message %d is not delivered: %v", i, err)
+		}
+		if m.graph.WantsStubs() {
+			m.graph.MakeStubs(m.Has)
+		}
+	}
+	if gaps := m.graph.Gaps(); m.graph.Evicted > 0 || !slices.Equal(gaps, []wire.ID{missing.ID}) || !slices.Equal(m.graph.Needed(chain[200].ID), gaps) {
+		t.Fatalf("%d bundles were evicted, and the gaps are %v", m.graph.Evicted, gaps)
+	}
+
+	m.opened()
+	news := write(3, chain[200].ID)
+	m.add(news, 0)
+	m.add(missing, 0)
+	if opened := m.opened(); len(opened) != 1 || m.graph.Holds(chain[1].ID) || m.graph.Holds(opened[0]) {
+		t.Fatalf("the stubs are not fetched again, but %v", opened)
+	}
+	for _, b := range chain[1:] {
+		m.addAs(b, causal.Origin{History: true})
+	}
+	if !m.has[news.ID] || m.graph.Bytes() > 0 {
+		t.Errorf("%d bytes are still parked", m.graph.Bytes())
+	}
+}
