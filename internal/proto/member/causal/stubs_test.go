@@ -10,7 +10,7 @@ import (
 )
 
 // The carrier's bundles follow a message that this member misses. The messages in them do not, and take ten times its buffer.
-func TestIndependentMessagesFlowPastAMissingOneWithoutEnd(t *testing.T) {
+func TestIndependentMessagesFlowPastAMissingOne(t *testing.T) {
 	m := newMember(t, 1)
 	m.graph.SetRoom(1 << 20)
 	write := func(size int, deps ...wire.ID) *wire.Bundle {

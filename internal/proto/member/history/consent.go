@@ -26,7 +26,7 @@ func (h *History) consents(g *gap) bool {
 	if h.member.OnlyJoins(g.id) && g.finding.Flags&frame.SearchTrimmed == 0 {
 		return false
 	}
-	return g.expiredAtKeepers || h.member.Consents(g.id)
+	return g.expiry != unproven || h.member.Consents(g.id)
 }
 
 // wasTrimmed reports whether an ID that nobody holds is history that members have had, and not a message that never

@@ -47,7 +47,7 @@ func (h *History) review(now mono.Time) {
 				rechecks++
 			}
 		}
-		if h.outrun(now, g.id) || g.expiredAtKeepers {
+		if h.outrun(now, g.id) || g.expiry == hasExpired {
 			h.searcher.Shorten(now, g.id, MissingAfter)
 		}
 		g.finding = h.searcher.Finding(now, g.id, peers)

@@ -63,8 +63,7 @@ type gap struct {
 	unspread bool
 	// reason is Declined once the app has given the ID up although its settings would have waited, or that of the gap that waits for it.
 	reason store.Reason
-	// expiredAtKeepers is true if no member nearby holds it, and hasExpired is true of it.
-	expiredAtKeepers bool
+	expiry expiry
 	// expired is true if a keeper's sibling has said that its retention has removed the ID.
 	expired bool
 	// owed is true if all members are owed what is parked behind it.
@@ -234,7 +233,7 @@ func (h *History) look(now mono.Time) {
 		if slices.Contains(h.offered, id) || open < maxOpen && (all || slices.Contains(h.uncited, id) || slices.Contains(h.disclaimed, id) || h.member.Blocks(id)) {
 			h.list = slices.Insert(h.list, at, &gap{id: id, since: now, wait: h.waitOf(id)})
 			open, h.reviewAt = open+1, now
-			h.AskKeepers = h.AskKeepers || len(h.member.Peers()) == 0 && h.member.IsUnderSkip(id) && !contains(h.denied, id)
+			h.AskKeepers = h.AskKeepers || len(h.member.Peers()) == 0 && h.member.IsBygone(id) && !contains(h.denied, id)
 		}
 	}
 

@@ -62,8 +62,8 @@ type Member interface {
 	Consents(id wire.ID) bool
 	// OnlyJoins reports whether it does so only because the member is on its first catch-up.
 	OnlyJoins(id wire.ID) bool
-	// IsUnderSkip reports whether id is lower than history that the member has skipped or given up, and is nothing that it has lost.
-	IsUnderSkip(id wire.ID) bool
+	// IsBygone reports whether id is lower than history that the member has skipped, given up or forgotten, and is nothing that it has lost.
+	IsBygone(id wire.ID) bool
 	// DeclinedUnder returns a height above the history that its app has chosen to give up or skip over.
 	DeclinedUnder() uint64
 	// EndsStretch reports whether id is history that the member has done without before, and gives up again with no search.

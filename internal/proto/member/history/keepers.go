@@ -61,7 +61,9 @@ func (h *History) noteWord(id wire.ID, w word) {
 // weighKeepers corrects a gap's finding for who has said what.
 func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 	f, keeps := &g.finding, h.member.Keeps()
-	g.expiredAtKeepers = f.Remote && h.hasExpired(g.id, peers)
+	if g.expiry = unproven; f.Remote {
+		g.expiry = h.expiryOf(g.id, peers)
+	}
 	if !f.Running {
 		return
 	}
@@ -84,24 +86,40 @@ func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 	}
 }
 
-// hasExpired reports whether two keepers have trimmed id, and there is no reason to wait for another holder. For a phone that goes for
-// an ID under history that it has gone past. For a keeper it goes for one older than it remembers, which a client has disclaimed.
-func (h *History) hasExpired(id wire.ID, peers []*mesh.Peer) bool {
-	if !h.member.Keeps() {
-		return h.member.IsUnderSkip(id) && h.keepersPast(id, peers) >= fleet.Quorum
-	}
-	byClient := slices.ContainsFunc(h.words[id], func(w word) bool { return !w.sibling })
-	return byClient && h.member.Stance(id) == frame.Unsure && 1+h.keepersPast(id, peers) >= fleet.Quorum
-}
+// expiry is what the keepers' word shows of a gap that no member nearby holds.
+type expiry uint8
 
-// keepersPast counts the keepers among the neighbours that have trimmed id, or no longer remember IDs so old.
-func (h *History) keepersPast(id wire.ID, peers []*mesh.Peer) (count int) {
+const (
+	unproven expiry = iota
+	// mayHaveExpired allows giving the gap up, but only after a whole search, since a new message may be as low.
+	mayHaveExpired
+	// hasExpired also ends the search early.
+	hasExpired
+)
+
+// expiryOf goes by two keepers. A phone asks them only about an ID under history that it has gone past. A keeper
+// counts itself, for an ID that is older than it remembers and that a client has disclaimed.
+func (h *History) expiryOf(id wire.ID, peers []*mesh.Peer) expiry {
+	var stances [frame.Stances]int
 	for _, p := range peers {
-		if stance := h.searcher.stanceOf(p, id); h.member.IsKeeper(p) && (stance == frame.Forgot || stance == frame.Unsure) {
-			count++
+		if h.member.IsKeeper(p) {
+			stances[h.searcher.stanceOf(p, id)]++
 		}
 	}
-	return count
+	past := stances[frame.Forgot] + stances[frame.Unsure]
+	switch {
+	case h.member.Keeps():
+		byClient := slices.ContainsFunc(h.words[id], func(w word) bool { return !w.sibling })
+		if byClient && h.member.Stance(id) == frame.Unsure && 1+past >= fleet.Quorum {
+			return hasExpired
+		}
+	case !h.member.IsBygone(id):
+	case stances[frame.Forgot] >= fleet.Quorum:
+		return hasExpired
+	case past >= fleet.Quorum:
+		return mayHaveExpired
+	}
+	return unproven
 }
 
 // stanceOf returns what a neighbour has said in a running search.

@@ -40,3 +40,42 @@ func TestASiblingsWordOutlastsThoseOfManyPhones(t *testing.T) {
 	p.run(time.Minute, nil)
 	p.same("passed", keeper.givenUp(), at(5))
 }
+
+func TestTwoKeepersWordEndsTheWaitForABygoneID(t *testing.T) {
+	for _, c := range []struct {
+		second      frame.Stance
+		soon, later bool
+	}{{frame.Forgot, true, true}, {frame.Unsure, false, true}, {frame.NeverHad, false, false}} {
+		p, reader := newPlay(t, at(5), frame.Forgot, c.second)
+		reader.bygone, p.actors[1].keeper, p.actors[2].keeper = true, true, true
+		p.run(10*time.Second, nil)
+		soon := len(reader.givenUp()) > 0
+		p.run(time.Minute, nil)
+		if later := len(reader.givenUp()) > 0; soon != c.soon || later != c.later {
+			t.Errorf("beside stance %d it gives up soon: %v, and later: %v", c.second, soon, later)
+		}
+	}
+}
+
+func TestAMemberWithNoLinkAsksItsKeepersAboutABygoneID(t *testing.T) {
+	for _, bygone := range []bool{true, false} {
+		p, reader := newPlay(t, at(5))
+		reader.bygone = bygone
+		if p.run(5*time.Second, nil); reader.AskKeepers != bygone {
+			t.Errorf("it asks: %v", reader.AskKeepers)
+		}
+	}
+}
+
+func TestAKeeperSoonPassesAForgottenIDThatAClientDisclaims(t *testing.T) {
+	for _, disclaimed := range []bool{true, false} {
+		p, keeper := newPlay(t, at(5), frame.Unsure)
+		keeper.keeper, keeper.refills, keeper.stance, p.actors[1].keeper = true, true, frame.Unsure, true
+		if disclaimed {
+			keeper.Disclaimed(p.now, wire.Key{9}, []frame.Disclaimer{{ID: at(5)[0], Trimmed: true}})
+		}
+		if p.run(10*time.Second, nil); len(keeper.givenUp()) > 0 != disclaimed {
+			t.Errorf("with a disclaimer: %v, it has passed %v", disclaimed, keeper.givenUp())
+		}
+	}
+}
