@@ -64,6 +64,8 @@ type Member interface {
 	OnlyJoins(id wire.ID) bool
 	// IsBygone reports whether id is lower than history that the member has skipped, given up or forgotten, and is nothing that it has lost.
 	IsBygone(id wire.ID) bool
+	// WasKept reports whether a preview has shown that the keepers had id.
+	WasKept(id wire.ID) bool
 	// DeclinedUnder returns a height above the history that its app has chosen to give up or skip over.
 	DeclinedUnder() uint64
 	// EndsStretch reports whether id is history that the member has done without before, and gives up again with no search.

@@ -37,7 +37,7 @@ type actor struct {
 	// listed counts the IDs that Awaited has returned, and sent its frames.
 	listed, sent int
 	// A stubborn actor answers every search as one does that has no room for it.
-	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf, keeper, refills, bygone bool
+	consents, joining, fromNow, stubborn, owed, head, crowded, idle, deaf, keeper, refills, bygone, wasKept bool
 }
 
 func (a *actor) Peers() []*mesh.Peer { return a.peers }
@@ -52,6 +52,7 @@ func (a *actor) EndsStretch(wire.ID) (store.Reason, bool) { return store.Automat
 func (a *actor) OnlyJoins(wire.ID) bool                   { return false }
 func (a *actor) OnlySkipped(wire.ID) bool                 { return false }
 func (a *actor) IsBygone(wire.ID) bool                    { return a.bygone }
+func (a *actor) WasKept(wire.ID) bool                     { return a.wasKept }
 func (a *actor) DeclinedUnder() uint64                    { return 0 }
 func (a *actor) RateLimitsRefill(wire.ID) bool            { return false }
 func (a *actor) Consents(wire.ID) bool                    { return a.consents || a.joining }

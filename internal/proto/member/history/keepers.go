@@ -114,7 +114,7 @@ func (h *History) expiryOf(id wire.ID, peers []*mesh.Peer) expiry {
 			return hasExpired
 		}
 	case !h.member.IsBygone(id):
-	case stances[frame.Forgot] >= fleet.Quorum:
+	case stances[frame.Forgot] >= fleet.Quorum, past >= fleet.Quorum && h.member.WasKept(id):
 		return hasExpired
 	case past >= fleet.Quorum:
 		return mayHaveExpired

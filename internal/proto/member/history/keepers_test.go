@@ -43,11 +43,11 @@ func TestASiblingsWordOutlastsThoseOfManyPhones(t *testing.T) {
 
 func TestTwoKeepersWordEndsTheWaitForABygoneID(t *testing.T) {
 	for _, c := range []struct {
-		second      frame.Stance
-		soon, later bool
-	}{{frame.Forgot, true, true}, {frame.Unsure, false, true}, {frame.NeverHad, false, false}} {
+		second               frame.Stance
+		wasKept, soon, later bool
+	}{{frame.Forgot, false, true, true}, {frame.Unsure, false, false, true}, {frame.Unsure, true, true, true}, {frame.NeverHad, true, false, false}} {
 		p, reader := newPlay(t, at(5), frame.Forgot, c.second)
-		reader.bygone, p.actors[1].keeper, p.actors[2].keeper = true, true, true
+		reader.bygone, reader.wasKept, p.actors[1].keeper, p.actors[2].keeper = true, c.wasKept, true, true
 		p.run(10*time.Second, nil)
 		soon := len(reader.givenUp()) > 0
 		p.run(time.Minute, nil)
