@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/feed/preview"
-	"kestrel.example/skein/lab/plan"
 )
 
 // This file checks each summary, and the reason for each automatic skip. Messages are on their way while a keeper counts, and apps read
@@ -39,12 +39,13 @@ func (f *keeperFleet) mayCount(s *seat, o outset) (messages []*wire.Message) {
 	for _, id := range o.skipped {
 		skipped.addSeqs(s.lineage.ancestors(id, &walked))
 	}
-	for seq, id := range s.lineage.bySeq {
-		if len(f.rooms[s.id].hadBy[id]) == 0 || o.read.has(seq) || skipped.has(seq) && !slices.Contains(s.previewed, plan.Seq(seq)) {
+	for _, id := range slices.SortedFunc(maps.Keys(f.rooms[s.id].hadBy), wire.ID.Compare) {
+		k := s.lineage.kin[id]
+		if k == nil || k.message == nil || k.message.Author == o.key || o.read.has(int(k.seq)) {
 			continue
 		}
-		if message := s.lineage.kin[id].message; message.Author != o.key {
-			messages = append(messages, message)
+		if !skipped.has(int(k.seq)) || slices.Contains(s.previewed, k.seq) {
+			messages = append(messages, k.message)
 		}
 	}
 	return messages
