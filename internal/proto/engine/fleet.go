@@ -61,7 +61,9 @@ func (s *services) DropFleet() {
 func (s *services) UseFleet(list *fleet.List) {
 	c := (*Channel)(s)
 	if c.client = cmp.Or(c.client, c.fleetClient.FormerClient()); c.client == nil {
-		c.client = rpc.New((*services)(c).Calls(), (*visited)(c), list)
+		config := s.Calls()
+		config.Gate = &c.node.line.gate
+		c.client = rpc.New(config, (*visited)(c), list)
 	}
 	c.fleetClient.RecallSaved(c.node.config.FS, c.id)
 	if c.client.SetList(c.now(), list); c.Awake() {

@@ -61,10 +61,11 @@ func (c *Channel) reliesOnMesh(now mono.Time) bool {
 	return len(c.peers()) > 1 && !c.client.FollowsInCore() && (busy || !c.client.Afforded((*visited)(c).Large()))
 }
 
-// resumeFollowing begins a visit in a channel that starts awake, if the stored guide says that members follow.
+// resumeFollowing begins a visit in a channel that starts awake. The run may be short and the line thin, and links would then starve the feed.
 func (c *Channel) resumeFollowing(now mono.Time) {
-	if guide := rpc.ParseGuide(c.settings.Fleet.Guide); guide != nil && guide.Crowd && c.Awake() && !c.settings.Joining && !c.needsMesh() {
-		c.onVisit, c.wokeAt = true, now
+	if c.Awake() && !c.settings.Joining && !c.needsMesh() {
+		guide := rpc.ParseGuide(c.settings.Fleet.Guide)
+		c.onVisit, c.wokeAt, c.opening = true, now, guide == nil || !guide.Crowd
 		c.client.LostTouch(now)
 	}
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"net/netip"
+	"time"
 
 	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
@@ -43,7 +44,7 @@ type calling struct {
 func (n *Node) sessions() *session.Endpoint {
 	if n.endpoint == nil {
 		n.endpoint = session.New(session.Config{
-			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.scheduler.Lag, Room: n.intake.Room,
+			Key: n.key, Suite: cmp.Or[link.Suite](n.config.Suite, link.Secure{}), Entropy: n.config.Rand, Jobs: &n.jobs, Silent: n.keeperIsSilent, Lag: n.sessionsLag, Room: n.intake.Room,
 			OnTickets: n.ticketsChanged,
 			Send:      func(to netip.AddrPort, packet []byte) { n.mesh.SentTo(to); n.sendBare(to, packet) },
 			Back:      func(_ session.Effort, call func(mono.Time)) { n.callsBack = append(n.callsBack, call) },
@@ -72,6 +73,9 @@ func (n *Node) ImportTickets(now mono.Time, stored []byte) {
 		n.sessions().ImportTickets(now, n.config.Wall(), stored)
 	}
 }
+
+// sessionsLag is how much later than usual an answer may be read. A session that repeated its packets before then would jam a thin line.
+func (n *Node) sessionsLag() time.Duration { return max(n.scheduler.Lag(), n.line.gate.Delay()) }
 
 func (n *Node) ticketsChanged(urgent bool) {
 	if n.config.OnTickets != nil {

@@ -52,7 +52,7 @@ func (c *Channel) measurePull() {
 func (c *Channel) upToDate() bool { return c.assuredByKeepers() || c.assuredByNeighbours() }
 
 func (c *Channel) assuredByKeepers() bool {
-	return c.client != nil && c.client.Current() && !c.client.LacksUnkept() && !c.choosingStart() && !c.rejudging() &&
+	return c.client != nil && c.client.Assured() && !c.client.LacksUnkept() && !c.choosingStart() && !c.rejudging() &&
 		c.phase() == phaseLive && !c.freshness.pull.Slow(c.now()) && c.unhindered()
 }
 

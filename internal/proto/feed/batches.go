@@ -35,15 +35,19 @@ type Intake struct {
 	heardAt mono.Time
 	// slowAt is when a follower's batch last took over slowBatch, or 0.
 	slowAt mono.Time
-	// Pace outlasts the process.
-	Pace Pace
+	// Pace outlasts the process. A read last added to it at judgedAt.
+	Pace     Pace
+	judgedAt mono.Time
 }
 
 // Room returns how many more bytes the node's reads may bring.
 func (i *Intake) Room() int { return max(0, intakeBytes-i.queued) }
 
-// Busy reports whether any of the node's channels is catching up, and the node's reads bring enough for that.
-func (i *Intake) Busy(now mono.Time) bool { return i.behind > 0 && i.flows(now) }
+// CatchesUp reports whether any of the node's channels does.
+func (i *Intake) CatchesUp() bool { return i.behind > 0 }
+
+// Busy reports whether one does, and the node's reads bring enough for that.
+func (i *Intake) Busy(now mono.Time) bool { return i.CatchesUp() && i.flows(now) }
 
 func (i *Intake) flows(now mono.Time) bool {
 	return i.Room() == 0 || i.arrived.Rate(now, rateMemory) >= leastRate

@@ -106,6 +106,9 @@ func (r *Reader) keeper(keeper fleet.Keeper) *holder {
 	return r.keepers[at]
 }
 
+// AnyMirror stands for all mirrors in [Positions]. They copy one seat, so a position at one serves at the next.
+var AnyMirror fleet.Keeper
+
 // Positions stores, for each keeper, how far a read has come that brought nothing new. They are hints: losing one costs
 // bytes, and a wrong one makes a read begin too late, which the reader finds out as usual.
 type Positions interface {
@@ -115,7 +118,11 @@ type Positions interface {
 }
 
 func (r *Reader) storePosition(h *holder, after wire.ID) {
-	if r.config.Positions != nil && !h.mirror {
+	switch {
+	case r.config.Positions == nil:
+	case h.mirror:
+		r.config.Positions.Store(AnyMirror, after)
+	default:
 		r.config.Positions.Store(h.Keeper, after)
 	}
 }

@@ -43,6 +43,8 @@ type mirroring struct {
 	eager bool
 	// misplaced, unless nil, is a read that began before the reader knew of mirrors.
 	misplaced *read
+	// shunnedMirror is the last that has not brought what it should, or nil.
+	shunnedMirror *holder
 	// failures counts the reads from mirrors that have failed in a row. No mirror is asked before directUntil.
 	failures    int
 	directUntil mono.Time
@@ -61,12 +63,16 @@ func (r *Reader) SetMirrors(now mono.Time, keepers []fleet.Keeper) {
 			r.mirrors = append(r.mirrors, before[at])
 			continue
 		}
-		if r.mirrors = append(r.mirrors, &holder{Keeper: k, mirror: true}); i == 0 {
+		r.mirrors = append(r.mirrors, &holder{Keeper: k, mirror: true})
+		if i == 0 {
 			r.moves = r.chosen != nil
 		}
 	}
 	if !slices.Contains(r.mirrors, r.chosen) {
 		r.chosen = nil
+	}
+	if d := r.read; d != nil && d.holder.mirror && !d.flows && !slices.Contains(r.mirrors, d.holder) {
+		r.closeRead()
 	}
 	if d := r.read; d != nil && len(before) == 0 && len(keepers) > 0 && d.holder.Keeper != keepers[0] {
 		r.misplaced = d
@@ -200,6 +206,7 @@ func (r *Reader) ShunMirror(now mono.Time) bool {
 		return false
 	}
 	r.closeRead()
+	r.shunnedMirror = d.holder
 	r.mirrorFailed(now, d.holder)
 	r.wake(now)
 	return true
@@ -217,6 +224,14 @@ func (r *Reader) mirrorRefused(now mono.Time, h *holder, why Refusal) {
 	if r.mirrorFailed(now, h); !why.Passing { // the others would say the same
 		r.directUntil = now.Add(directFor)
 	}
+}
+
+// FailedMirror returns the one whose read has last failed, if that is still among them.
+func (r *Reader) FailedMirror() (_ fleet.Keeper, failed bool) {
+	if !slices.Contains(r.mirrors, r.shunnedMirror) {
+		return fleet.Keeper{}, false
+	}
+	return r.shunnedMirror.Keeper, true
 }
 
 // HasMirrors reports whether SetMirrors has named any since the last Stop.

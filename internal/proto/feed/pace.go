@@ -78,21 +78,19 @@ func (r *Reader) judgePace(now mono.Time, d *read) bool {
 		d.earlier, d.later = d.later, r.tallyNow(now)
 	}
 	rate, over := r.rate(now, d)
-	more := min(now.Sub(d.judgedAt), checkEvery)
-	d.judgedAt = now
 	if over < stall || r.Lag(now) < over || d.atEnd || !r.choosesBySpeed(now, d) {
 		return false
 	}
-	pace := &r.config.Intake.Pace
-	*pace = pace.after(d.holder.Key, int(rate), more)
-	return over >= paceSpan && pace.Slow == d.holder.Key && pace.For >= leastStay
+	intake := r.config.Intake
+	intake.Pace, intake.judgedAt = intake.Pace.after(d.holder.Key, int(rate), min(now.Sub(intake.judgedAt), checkEvery)), now
+	return over >= paceSpan && intake.Pace.Slow == d.holder.Key && intake.Pace.For >= leastStay
 }
 
-// choosesBySpeed reports whether the reader is a phone's, and neither its own CPU nor the load on the fleet explains a slow read.
+// choosesBySpeed reports whether the reader is a phone's, and neither its own CPU, its node's other channels nor the load on the fleet explains a slow read.
 // A phone that has helpers reads slices instead.
 func (r *Reader) choosesBySpeed(now mono.Time, d *read) bool {
 	saidBusy := func(h *holder) bool { return h.busy || h.turnedAway > 0 }
-	overworked := r.Late || r.Interval > 0 || r.config.Intake.queued > batchBytes
+	overworked := r.Late || r.Contended || r.Interval > 0 || r.config.Intake.queued > batchBytes
 	loaded := d.late || r.queued(now, d.holder) || slices.ContainsFunc(r.keepers, saidBusy) || slices.ContainsFunc(r.mirrors, saidBusy)
 	return r.config.Positions != nil && !d.holder.helper && len(r.helpers) == 0 && !overworked && !loaded
 }

@@ -58,6 +58,7 @@ func newPlan(log Log, q *Request, start store.Cursor) *plan {
 		}
 	}
 	p.first = withAncestors(log, low, q.Ancestors)
+	p.finishPartial(q, start)
 	if len(q.Landmarks) == 0 {
 		p.first = append(p.first, passed...)
 		return p
@@ -66,6 +67,20 @@ func newPlan(log Log, q *Request, start store.Cursor) *plan {
 	p.walk.Omits = func(id wire.ID) bool { return !p.sends(id) && !among(passed, id) }
 	p.walk.Begin(passed, slices.Concat(q.Landmarks, q.Recent))
 	return p
+}
+
+// finishPartial sends first the bundle of which the reader has the start, if others would precede it. The reader stores only one
+// such start, and may have got it from a holder that has logged in another order.
+func (p *plan) finishPartial(q *Request, start store.Cursor) {
+	id := q.Partial.ID
+	if q.Partial.Length == 0 || !p.sends(id) || q.Through != 0 || len(p.first) > 0 {
+		return
+	}
+	if at, logged := p.log.Locate(id); !logged || at <= start {
+		return
+	}
+	p.first, p.skip = append(p.first, id), append(p.skip, ShortHash(id))
+	slices.Sort(p.skip)
 }
 
 // skipList returns the short hashes of all that a request says the reader has, in ascending order.

@@ -34,9 +34,8 @@ type read struct {
 	heardAt mono.Time
 	// It was opened at openedAt. Its holder's silence was last excused at excusedAt.
 	openedAt, excusedAt mono.Time
-	// Its rate is taken from the earlier tally, which the later one replaces in time. That was last looked at at judgedAt.
+	// Its rate is taken from the earlier tally, which the later one replaces in time.
 	earlier, later tally
-	judgedAt       mono.Time
 	// atEnd is true if the last bytes were a frameEnd.
 	atEnd bool
 	// The member has taken all that the server sends under the height reached. Ended is true once it has taken a frameEnd.

@@ -93,6 +93,8 @@ type Reader struct {
 	Interval time.Duration
 	// Late is true while the node is short of CPU. A slow read is then its own fault.
 	Late bool
+	// Contended is true while the calls of the node's other channels may take its line.
+	Contended bool
 
 	config  Config
 	keepers []*holder
@@ -192,6 +194,9 @@ func (r *Reader) Close() {
 func (r *Reader) Behind() bool {
 	return r.waits || r.Slicing() || r.Verifying() || r.read != nil && !r.read.atEnd
 }
+
+// Opening reports whether a read has yet to get its first bytes.
+func (r *Reader) Opening() bool { return r.read != nil && !r.read.flows }
 
 // Hopeful reports whether the reader is Behind, and has no reason to doubt that waiting will end that.
 func (r *Reader) Hopeful() bool { return r.Behind() && !r.failed }
@@ -418,6 +423,9 @@ func (r *Reader) positionFor(h *holder, gaps []wire.ID) Request {
 		}
 	}
 	q := r.position(0)
+	if h.mirror && r.config.Positions != nil {
+		h.after = cmp.Or(r.config.Positions.Load(AnyMirror), h.after)
+	}
 	if m.Holds(h.after) {
 		q.After = h.after
 	}

@@ -9,7 +9,7 @@
 //
 // Most files have both ends of one kind of call. Read calls.go, client.go, handler.go and poll.go first.
 //
-//   - Catching up: look, watch, reading, fetch, names, refill, verify, contact, unserved.
+//   - Catching up: look, watch, reading, gate, fetch, names, refill, verify, contact, unserved.
 //   - Storing messages: deposit, receipt, give, holes, uploads, parts, halves, forward.
 //   - Passing on what a keeper cannot store: loans, loancall, loanqueues, borrow, lend.
 //   - Attaching, joining and subscribing: quorumcall, attach, joinprobe, start, subscribe, report, announcer, told.
@@ -122,6 +122,8 @@ type Config struct {
 	Refills func() []wire.ID
 	// Intake is the node's. Only a Client needs it.
 	Intake *feed.Intake
+	// Gate is the node's, or nil.
+	Gate *Gate
 	// Follower and Previewed may be nil.
 	Follower  Follower
 	Previewed Previewed
@@ -191,6 +193,9 @@ type Client struct {
 	// urgent is true once the app has called Sync since the last sleep.
 	urgent  bool
 	uploads uploads
+	turn    turn
+	// othersServed is what the gate said at the last Tick.
+	othersServed bool
 	// contacts holds what each keeper has last said of its log.
 	contacts [fleet.Seats]contact
 
@@ -238,6 +243,7 @@ func (v *Client) Wake(now mono.Time) {
 	if !v.awake {
 		v.awake, v.pressing, v.blind = true, true, [fleet.Seats]bool{}
 		v.summoned, v.streams, v.calm, v.abreast = false, false, false, false
+		v.Gate.noteWake(now)
 		v.hangUp(now)
 		v.Changed(now)
 	}
@@ -247,10 +253,12 @@ func (v *Client) Wake(now mono.Time) {
 func (v *Client) Sleep(now mono.Time) {
 	v.storeGuide()
 	v.hangUp(now)
+	v.leaveGate(now)
 	v.awake, v.current, v.urgent, v.due = false, false, false, mono.Never
 }
 
 func (v *Client) hangUp(now mono.Time) {
+	v.endTurn(now)
 	v.restartLooks(now)
 	v.stopReading()
 	v.stopGuiding()
@@ -273,7 +281,11 @@ func (v *Client) hangUp(now mono.Time) {
 }
 
 // Close is for a member that takes nothing more.
-func (v *Client) Close() { v.reader.Close() }
+func (v *Client) Close(now mono.Time) {
+	v.leaveGate(now)
+	v.awake = false
+	v.reader.Close()
+}
 
 // Changed says that more of the log or the outbox is on disk.
 func (v *Client) Changed(now mono.Time) {
@@ -285,6 +297,7 @@ func (v *Client) Changed(now mono.Time) {
 // Tick does what is due.
 func (v *Client) Tick(now mono.Time) {
 	if v.due = mono.Never; v.awake {
+		v.othersServed = v.Gate.served(now)
 		v.tickRecords(now)
 		v.tickLooks(now)
 		v.tickFilling(now)
@@ -301,6 +314,7 @@ func (v *Client) Tick(now mono.Time) {
 		v.tickHelp(now)
 		v.tickReport(now)
 		v.tickWithheld(now)
+		v.tickTurn(now)
 	}
 }
 
@@ -327,7 +341,7 @@ func (v *Client) depositStuck() bool { return v.deposit != nil && v.stuck(&v.dep
 // A crowd counts as busy until a keeper has said otherwise. All its clients would link at once, so only a refusal counts at first.
 // A keeper's fronts acknowledge packets however late its engine is, which tells a slow keeper from a dead one.
 func (v *Client) stuck(p *poll) bool {
-	if p.queued && v.member.Crowd() {
+	if p.queued && v.member.Crowd() || v.sharesLine(p) {
 		return false
 	}
 	if p.stuck && !v.calm && (!p.longStuck || p.young && !v.streams) && p.refusal() == 0 && v.member.Crowd() {
@@ -335,6 +349,9 @@ func (v *Client) stuck(p *poll) bool {
 	}
 	return p.stuck && (!v.streams || p.willing(&v.channelCaller) < fleet.Quorum)
 }
+
+// CaughtUp reports whether the member has all that the keepers have named, and they have all its messages.
+func (v *Client) CaughtUp() bool { return v.current && v.deposit == nil }
 
 // Queued reports whether a look waits for its turn at keepers that are busy.
 func (v *Client) Queued() bool { return len(v.rounds) > 0 && v.rounds[0].queued }

@@ -123,6 +123,9 @@ func (v *Client) tickDeposit(now mono.Time) {
 			v.stopDepositing()
 			return
 		}
+		if d == nil && !surplus && !v.takeTurn(now, toSend) {
+			return
+		}
 		if d == nil || messages[0].ID != d.messages[0].ID || surplus != d.surplus {
 			v.stopDepositing()
 			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading, surplus: surplus}

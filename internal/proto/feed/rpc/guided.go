@@ -74,10 +74,24 @@ func (v *Client) tickGuide(now mono.Time) {
 		v.useGuide(now, ParseGuide(stored))
 		v.reader.Anticipate()
 	}
+	v.lapseGuide(now)
 	if !v.reader.HasMirrors() && v.guide != nil && !v.Idle() {
 		v.useMirrors(now)
 	}
 	v.reader.Frugal = v.guide != nil && v.Follower.Frugal()
+}
+
+// lapseGuide drops the mirrors of a stored guide once one of them has not answered at all. The others may be gone too, and each
+// would cost every wake a second. A seat's stream names those that there are.
+func (v *Client) lapseGuide(now mono.Time) {
+	mirror, failed := v.reader.FailedMirror()
+	if !failed || v.told || v.Sessions.Connected(session.Server(mirror)) || v.Sessions.Queued(now, session.Server(mirror)) {
+		return
+	}
+	lapsed := *v.guide
+	lapsed.Servers, v.unstored = nil, true
+	v.useGuide(now, &lapsed)
+	v.storeGuideIfDue(now)
 }
 
 func (v *Client) useGuide(now mono.Time, guide *Guide) {

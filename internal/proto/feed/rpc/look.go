@@ -51,6 +51,7 @@ type round struct {
 // Look begins a look, and returns its number.
 func (v *Client) Look(now mono.Time) Round {
 	v.urgent, v.pressing = true, true
+	v.noteSync(now)
 	v.want(now)
 	return v.begun + 1
 }
@@ -101,7 +102,7 @@ func (v *Client) tickLooks(now mono.Time) {
 	case !v.wanted || len(v.rounds) == maxRounds:
 	case now < v.wantedAt:
 		v.tickBy(v.wantedAt)
-	default:
+	case v.takeTurn(now, v.lookErrand()):
 		v.wanted, v.begun, v.inVain = false, v.begun+1, 0
 		v.rounds = append(v.rounds, &round{poll: poll{since: now}, debt: v.newDebtor(v.begun), urgent: v.pressing, late: v.askForPassed(), later: beginLaterLook(v.Previewed)})
 		v.pressing, v.doubts = false, maxDoubts

@@ -24,13 +24,15 @@ type needing struct {
 	// trimmed is one of the member's heads that they do not name, and that it can no longer give.
 	trimmed uint64
 	probe   lineProbe
+	// inherited is true if the wake has begun with the finding that the keepers do not serve the member.
+	inherited bool
 	// online is true once a neighbour has answered in this wake while the keepers have not.
 	online bool
 	// answeredAt is since when the member has been in the mesh for the present summons, or 0.
 	answeredAt mono.Time
 }
 
-func (v *Client) stopNeeding() { v.needing = needing{} }
+func (v *Client) stopNeeding() { v.needing = needing{inherited: v.member.Thin().Unserved} }
 
 func (v *Client) heed(seat int, s Summons) {
 	v.streams, v.calm = s.Streams, !s.Streams
@@ -76,7 +78,7 @@ func (v *Client) Needs(list *linkplan.List, sending bool) {
 	list.Add(linkplan.Summons, v.summoned)
 	// A look that waits at a gap is no failure of the keepers.
 	list.Add(linkplan.Stay, v.lookStuck() && (len(v.denied) == 0 || v.rounds[0].willing(&v.channelCaller) < fleet.Quorum))
-	list.Add(linkplan.Stay, v.member.Thin().Unserved)
+	list.Add(linkplan.Stay, v.member.Thin().Unserved && !v.yieldsToOthers())
 	list.About(linkplan.Passed, v.passed+v.unrefilled)
 	list.About(linkplan.Trimmed, v.trimmed)
 	if stuck := v.depositStuck(); stuck && sending {

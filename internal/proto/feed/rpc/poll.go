@@ -23,6 +23,8 @@ type poll struct {
 	stuck bool
 	// longStuck is true once it has got nowhere for crowdPatience, or while too few keepers answer at all. Young is true before crowdSilence.
 	longStuck, young bool
+	// recent is true before crowdPatience.
+	recent bool
 	// queued is true while enough keepers are alive, and it waits for its turn at one that is busy.
 	queued bool
 	// queuedAt is when that first was so, or 0.
@@ -131,7 +133,8 @@ func (p *poll) judge(now mono.Time, g *channelCaller) {
 	p.queued = !silent && p.waitsInLine(now, g)
 	p.stuck = p.stuck || silent || waited >= patience
 	p.longStuck, p.young = silent || waited >= crowdPatience, waited < crowdSilence
-	if !p.longStuck || p.young || p.queued {
+	p.recent = waited < crowdPatience
+	if !p.longStuck || p.young || p.queued || p.recent && g.Gate.applies() {
 		g.tickBy(now.Add(checkEvery))
 	}
 }

@@ -35,6 +35,9 @@ func (v *Client) newReader() *feed.Reader {
 type positions struct{ v *Client }
 
 func (p positions) Load(keeper fleet.Keeper) wire.ID {
+	if keeper == feed.AnyMirror {
+		return p.v.member.Thin().AtMirrors
+	}
 	if seat := slices.Index(p.v.keepers[:], keeper); seat >= 0 {
 		return p.v.member.Thin().Positions[seat].After
 	}
@@ -42,7 +45,9 @@ func (p positions) Load(keeper fleet.Keeper) wire.ID {
 }
 
 func (p positions) Store(keeper fleet.Keeper, after wire.ID) {
-	if seat := slices.Index(p.v.keepers[:], keeper); seat >= 0 {
+	if keeper == feed.AnyMirror {
+		p.v.noteThin(func(t *folder.Thin) { t.AtMirrors = after })
+	} else if seat := slices.Index(p.v.keepers[:], keeper); seat >= 0 {
 		p.v.noteThin(func(t *folder.Thin) { t.Positions[seat].After = after })
 	}
 }
@@ -113,10 +118,10 @@ func (v *Client) tickReading(now mono.Time) {
 		v.tickBy(now.Add(checkEvery))
 		return
 	}
-	v.reader.Urgent = v.urgent
+	v.reader.Urgent, v.reader.Contended = v.urgent, v.Gate.contended()
 	v.reader.Tick(now)
 	v.tickBy(v.reader.Deadline())
-	if count := v.reader.HelpersWanted(now); count > 0 {
+	if count := v.reader.HelpersWanted(now); count > 0 && (!v.reader.Contended || v.reader.Starved()) {
 		v.seekHelpers(now, count)
 	}
 }

@@ -8,7 +8,9 @@ import (
 )
 
 // Keepers may have lost a channel, be out of reach, or have too little uplink for its backlog. The member then needs links, and it takes a
-// good part of a short wake to find that out. So it stores the finding, and its next wakes link at once, beside their looks.
+// good part of a short wake to find that out. So it stores the finding, and its next wake links at once, beside its look.
+//
+// The finding lapses unless that wake confirms it. A wake that has linked cannot confirm a trickle, since its own links may be the cause.
 
 // lineProbe uses the requests for helpers to tell slow keepers from a slow line.
 type lineProbe struct {
@@ -20,12 +22,18 @@ type lineProbe struct {
 // reviewUnserved follows tickReading.
 func (v *Client) reviewUnserved(now mono.Time) {
 	// The clients of a large or busy channel would jam its mesh, so they wait for helpers.
-	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && !v.reader.Slicing() && !v.streams && !v.member.Crowd() && !v.HasFollowers()
+	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && !v.reader.Slicing() && !v.streams && !v.member.Crowd() && !v.HasFollowers() && !v.inherited
 	// A look that waits at a gap may never end, though the keepers have sent all that they have.
-	served := v.current || len(v.rounds) > 0 && v.rounds[0].answered() && !v.Pulling()
+	served := v.current || len(v.rounds) > 0 && v.rounds[0].answered() && (v.inherited || !v.Pulling())
 	if served || v.channelLost() || trickles {
 		v.noteThin(func(t *folder.Thin) { t.Unserved = !served })
 	}
+}
+
+// yieldsToOthers reports whether the finding is not to be acted on, since the channel has yet to have its turn, or keepers answer the
+// node's other channels. If all of those linked at once on a thin line, no look would ever end the finding.
+func (v *Client) yieldsToOthers() bool {
+	return v.Gate.applies() && (len(v.rounds) == 0 || v.othersServed && v.Gate.agreedAt != 0)
 }
 
 // HasNeighbour says that the member has a link. If its keepers are silent all the same, it is not its own line that is down.

@@ -42,6 +42,8 @@ type watching struct {
 	seen    []wire.ID
 	seenAt  mono.Time
 	summons uint64
+	// follows is true once it has begun to. Unwatched is true if that has long waited for its turn, and until the keepers have answered.
+	follows, unwatched bool
 	// blind is true for a seat whose last answer to a watch in this wake had no view.
 	blind    [fleet.Seats]bool
 	resumeAt mono.Time // or 0
@@ -73,9 +75,12 @@ func (v *Client) stopWatching() {
 
 func (v *Client) endWatch() {
 	v.Sessions.Cancel(v.watch)
-	v.watch = nil
+	v.watch, v.follows, v.unwatched = nil, false, false
 	v.reader.Unfollow()
 }
+
+// Assured reports whether the member is Current, and would hear of any news.
+func (v *Client) Assured() bool { return v.current && !v.unwatched }
 
 // Relieve says that the mesh keeps the member up to date from now on.
 func (v *Client) Relieve(now mono.Time) {
@@ -131,7 +136,13 @@ func (v *Client) tickWatch(now mono.Time) {
 		v.LostTouch(now)
 	case now < v.followAt:
 		v.tickBy(v.followAt)
+	case !v.follows && !v.takeTurn(now, toFollow):
+		v.unwatched = now.Sub(v.followAt) >= watchEvery
+		if !v.unwatched {
+			v.tickBy(v.followAt.Add(watchEvery))
+		}
 	default:
+		v.follows, v.unwatched = true, v.unwatched && v.turn.beganAt != 0 && !v.turn.answered
 		v.abreast = (v.turnedAway || v.streams && v.referral != nil && !v.Follows()) && v.deposit == nil // the mesh would fetch its message alone
 		if v.standsBy() {
 			v.tickBy(now.Add(standbyCheck))

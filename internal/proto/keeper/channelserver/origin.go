@@ -99,9 +99,9 @@ func (a *attendance) noteAsker(now mono.Time, asker census.Sketch) {
 	a.askers = a.askers.Merge(asker)
 }
 
-// PassOn sends the frame of an ephemeral message to the followers, if the channel is one whose followers do not link.
+// PassOn sends the frame of an ephemeral message to the followers. Those may have no links, in a channel of any size.
 func (c *Channel) PassOn(now mono.Time, frame []byte) {
-	if c.handler != nil && c.handler.Reads() != nil && c.handler.Reads().Guide().Crowd {
+	if c.handler != nil && c.handler.Reads() != nil {
 		c.handler.Reads().Tell(now, feed.Note{Kind: feed.NoteEphemeral, Body: frame})
 	}
 }

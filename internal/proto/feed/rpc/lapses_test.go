@@ -1,0 +1,54 @@
+package rpc
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestTheFindingThatTheKeepersDoNotServeLapsesOnceTheyAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.sleeper(nil)
+	give(bob.chain(2, 60_000), w.keepers...)
+	bob.thin.Unserved, bob.downlink = true, 8000
+	if bob.wakeCold(2 * time.Second); bob.thin.Unserved {
+		t.Error("every wake would link, and starve its read")
+	}
+}
+
+func TestALongBundleIsFinishedAtAKeeperThatHasLoggedAnotherFirst(t *testing.T) {
+	w := newWorld(t, 1)
+	a, b, bob := w.sleeper(nil).chain(1, 60_000), w.sleeper(nil).chain(1, 60_000), w.sleeper(nil)
+	give(slices.Concat(a, b), w.keepers[0], w.keepers[2])
+	give(slices.Concat(b, a), w.keepers[1])
+	bob.downlink = 32_000
+	for wake := range 10 {
+		w.keepers[0].dead, w.keepers[1].dead = wake%2 == 0, wake%2 == 1
+		bob.wakeCold(1200 * time.Millisecond)
+	}
+	if len(bob.log) < 2 {
+		t.Errorf("Bob has %d messages", len(bob.log))
+	}
+}
+
+// The keepers have logged Bob's two branches the other way round, so a read begins with more of what he has than a wake brings.
+func TestShortWakesGetThroughWhatTheReaderHasAtAMirror(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.sleeper(nil)
+	first, second := w.sleeper(nil).chain(200, 200), w.sleeper(nil).chain(300, 200)
+	give(first, bob)
+	own := bob.chain(1, 100)
+	give(slices.Concat(own, second), bob)
+	give(slices.Concat(second, first, own), w.keepers...)
+	news := w.keepers[0].chain(1, 100)
+	give(news, w.keepers...)
+	bob.downlink = 16_000
+	for range 30 {
+		bob.client.Wake(w.now)
+		bob.client.reader.SetMirrors(w.now, w.list.Keepers)
+		bob.wake(2 * time.Second)
+	}
+	if !bob.Has(news[0].ID) {
+		t.Error("the wakes do not add up")
+	}
+}
