@@ -52,3 +52,19 @@ func TestShortWakesGetThroughWhatTheReaderHasAtAMirror(t *testing.T) {
 		t.Error("the wakes do not add up")
 	}
 }
+
+// Bob has parked a line that follows two long messages, so each wake finds a gap.
+func TestAGapFromAnEarlierWakeIsNotSentByAllThreeKeepers(t *testing.T) {
+	w := newWorld(t, 1)
+	ann, bob := w.sleeper(nil), w.sleeper(nil)
+	give(ann.chain(2, 60_000), append(w.keepers, ann)...)
+	line := ann.chain(1, 10)
+	give(line, append(w.keepers, bob)...)
+	bob.downlink = 16_000
+	for range 9 { // the line could carry them in three
+		bob.wake(2500 * time.Millisecond)
+	}
+	if !bob.Has(line[0].ID) {
+		t.Errorf("Bob has %d messages", len(bob.log))
+	}
+}

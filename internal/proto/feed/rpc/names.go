@@ -18,6 +18,9 @@ const maxDoubts = 8
 // doubtEvery is how often the lowest gap is asked for while the member fetches from its neighbours.
 const doubtEvery = 500 * time.Millisecond
 
+// probeBytes is about how long an answer to an inquiry that probes is.
+const probeBytes = 512
+
 // lostDoubts is for how long after a look keepers that are gone count as denying. A member that stays longer finds its gaps by itself.
 const lostDoubts = 8 * time.Second
 
@@ -29,6 +32,9 @@ type inquiry struct {
 	// taking counts the answers whose bundles are being verified.
 	taking int
 	ended  bool
+	// probes is true if a read is to bring the IDs. It then only finds out which the keepers lack, and drops those that are long.
+	// Three whole copies of one would take all of a short wake on a thin line.
+	probes bool
 }
 
 type doubting struct {
@@ -70,8 +76,15 @@ func (v *Client) inquire(now mono.Time, q *inquiry) bool {
 
 func (v *Client) askByName(now mono.Time, q *inquiry, seat int) {
 	f := fetch{named: slices.DeleteFunc(slices.Clone(q.ids), v.member.Holds)}
+	if q.probes {
+		f.longest = probeBytes
+	}
 	q.voters[seat].call = v.ask(now, seat, kindFetch, f.append(nil), func(now mono.Time, s standing, rest *wire.Reader) {
 		q.voters[seat].answered(now, s)
+		if ahead := *rest; s.refusal == 0 && ahead.Byte() == pageLong {
+			long := ahead.ID()
+			q.ids = slices.DeleteFunc(q.ids, func(id wire.ID) bool { return id == long })
+		}
 		raws, whole := v.readNamed(s, rest)
 		if q.whole[seat] = whole; !whole && len(raws) == 0 {
 			return
@@ -139,9 +152,6 @@ func (v *Client) Denied() []wire.ID { return v.denied }
 
 func (v *Client) has(id wire.ID) bool { return v.member.Holds(id) || v.member.Settled(id) }
 
-// arrives reports whether a read has brought the start of a long bundle. Asked for it by name, all three keepers would send it whole.
-func (v *Client) arrives(id wire.ID) bool { return id == v.member.Thin().Part.ID }
-
 // tickDoubt follows tickReading. A long read may outlast every wake, so what it has left behind is asked for while it runs.
 // That may take half of a look's inquiries.
 func (v *Client) tickDoubt(now mono.Time) {
@@ -163,9 +173,10 @@ func (v *Client) tickDoubt(now mono.Time) {
 		v.doubtedAt = now
 	}
 	leftOut := func(id wire.ID) bool { return v.reader.Passed(id) || v.calm && v.reader.AskedInVain(id) }
-	if v.reader.Stalled(now) { // busy keepers still deny
+	stalled := v.reader.Stalled(now)
+	if stalled { // busy keepers still deny
 		gaps := v.member.Gaps()
-		leftOut = func(id wire.ID) bool { return among(gaps, id) && !v.arrives(id) }
+		leftOut = func(id wire.ID) bool { return among(gaps, id) }
 	}
 	if len(v.rounds) == 0 && v.LacksUnkept() { // the neighbours are at it, and may be as stuck
 		if v.tickBy(now.Add(checkEvery)); now.Sub(v.doubtedAt) < doubtEvery {
@@ -180,7 +191,7 @@ func (v *Client) tickDoubt(now mono.Time) {
 	}
 	ids := slices.DeleteFunc(v.awaited(leftOut), func(id wire.ID) bool { return among(v.denied, id) })
 	if ids = ids[:min(len(ids), maxNamed-len(v.denied))]; len(ids) > 0 {
-		v.doubt, v.doubts = &inquiry{ids: ids}, v.doubts-1
+		v.doubt, v.doubts = &inquiry{ids: ids, probes: stalled}, v.doubts-1
 		v.inquire(now, v.doubt)
 	}
 	if len(v.rounds) == 0 && !v.LacksUnkept() && !v.Pulling() {
@@ -198,9 +209,9 @@ func (v *Client) doubtLeftovers(now mono.Time) {
 	if v.pastLeftovers || v.doubt != nil || v.putsOffDoubts || !v.member.Fetches() {
 		return
 	}
-	ids := v.awaited(func(id wire.ID) bool { return !among(v.denied, id) && !v.arrives(id) })
+	ids := v.awaited(func(id wire.ID) bool { return !among(v.denied, id) })
 	if ids = ids[:min(len(ids), maxNamed-len(v.denied))]; len(ids) > 0 {
-		v.doubt, v.pastLeftovers = &inquiry{ids: ids}, true
+		v.doubt, v.pastLeftovers = &inquiry{ids: ids, probes: true}, true
 		v.inquire(now, v.doubt)
 	}
 }
