@@ -194,8 +194,8 @@ type Client struct {
 	urgent  bool
 	uploads uploads
 	turn    turn
-	// othersServed is what the gate said at the last Tick.
-	othersServed bool
+	// These are what the gate and the reader said at the last Tick.
+	othersServed, backlogFlows bool
 	// contacts holds what each keeper has last said of its log.
 	contacts [fleet.Seats]contact
 
@@ -315,6 +315,7 @@ func (v *Client) Tick(now mono.Time) {
 		v.tickReport(now)
 		v.tickWithheld(now)
 		v.tickTurn(now)
+		v.backlogFlows = v.reader.Flows(now)
 	}
 }
 
@@ -333,7 +334,10 @@ func (v *Client) Progress() Progress {
 // Stuck reports whether the keepers do not serve for now.
 func (v *Client) Stuck() bool { return v.lookStuck() || v.depositStuck() }
 
-func (v *Client) lookStuck() bool { return len(v.rounds) > 0 && v.stuck(&v.rounds[0].poll) }
+// lookStuck is false while one keeper sends a backlog. That may fill the line, so that the others' packets are lost, and links would starve it.
+func (v *Client) lookStuck() bool {
+	return len(v.rounds) > 0 && v.stuck(&v.rounds[0].poll) && (!v.backlogFlows || v.rounds[0].refusal() != 0)
+}
 
 func (v *Client) depositStuck() bool { return v.deposit != nil && v.stuck(&v.deposit.poll) }
 

@@ -68,3 +68,16 @@ func TestAGapFromAnEarlierWakeIsNotSentByAllThreeKeepers(t *testing.T) {
 		t.Errorf("Bob has %d messages", len(bob.log))
 	}
 }
+
+func TestAPhoneDoesNotLinkWhileOneKeeperSendsItsBacklog(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	backlog := bob.chain(100, 1000)
+	give(backlog, w.keepers...)
+	bob.downlink, w.keepers[1].dead, w.keepers[2].dead = 32_000, true, true
+	bob.look()
+	w.run(time.Minute, bob.client.Stuck)
+	if len(bob.log) < len(backlog) || !bob.client.Stuck() {
+		t.Errorf("Bob has %d messages, and is stuck: %v", len(bob.log), bob.client.Stuck())
+	}
+}
