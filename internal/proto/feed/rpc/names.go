@@ -18,9 +18,6 @@ const maxDoubts = 8
 // doubtEvery is how often the lowest gap is asked for while the member fetches from its neighbours.
 const doubtEvery = 500 * time.Millisecond
 
-// probeBytes is about how long an answer to an inquiry that probes is.
-const probeBytes = 512
-
 // lostDoubts is for how long after a look keepers that are gone count as denying. A member that stays longer finds its gaps by itself.
 const lostDoubts = 8 * time.Second
 
@@ -32,8 +29,8 @@ type inquiry struct {
 	// taking counts the answers whose bundles are being verified.
 	taking int
 	ended  bool
-	// probes is true if a read is to bring the IDs. It then only finds out which the keepers lack, and drops those that are long.
-	// Three whole copies of one would take all of a short wake on a thin line.
+	// probes is true if a read is to bring the IDs. It then only finds out which the keepers lack, and asks for one byte of the others.
+	// Three whole copies of a long bundle would take all of a short wake on a thin line.
 	probes bool
 }
 
@@ -50,6 +47,8 @@ type doubting struct {
 	stranded bool
 	// pastLeftovers is true once it has asked for the gaps of an earlier wake, or the time for that has passed.
 	pastLeftovers bool
+	// probed holds the IDs that a keeper has shown a probe in this wake.
+	probed []wire.ID
 	// suspects holds what denyAll last found awaited, in ascending order.
 	suspects []wire.ID
 	// aside holds the keepers' heads that are holes.
@@ -77,13 +76,17 @@ func (v *Client) inquire(now mono.Time, q *inquiry) bool {
 func (v *Client) askByName(now mono.Time, q *inquiry, seat int) {
 	f := fetch{named: slices.DeleteFunc(slices.Clone(q.ids), v.member.Holds)}
 	if q.probes {
-		f.longest = probeBytes
+		f.longest = 1
 	}
 	q.voters[seat].call = v.ask(now, seat, kindFetch, f.append(nil), func(now mono.Time, s standing, rest *wire.Reader) {
 		q.voters[seat].answered(now, s)
 		if ahead := *rest; s.refusal == 0 && ahead.Byte() == pageLong {
-			long := ahead.ID()
-			q.ids = slices.DeleteFunc(q.ids, func(id wire.ID) bool { return id == long })
+			held := ahead.ID()
+			if slices.Contains(f.named, held) {
+				q.voters[seat].againAt = now
+			}
+			q.ids = slices.DeleteFunc(q.ids, func(id wire.ID) bool { return id == held })
+			v.probed = append(v.probed[max(0, len(v.probed)+1-fleet.Seats*maxNamed):], held)
 		}
 		raws, whole := v.readNamed(s, rest)
 		if q.whole[seat] = whole; !whole && len(raws) == 0 {
@@ -176,7 +179,7 @@ func (v *Client) tickDoubt(now mono.Time) {
 	stalled := v.reader.Stalled(now)
 	if stalled { // busy keepers still deny
 		gaps := v.member.Gaps()
-		leftOut = func(id wire.ID) bool { return among(gaps, id) }
+		leftOut = func(id wire.ID) bool { return among(gaps, id) && !slices.Contains(v.probed, id) }
 	}
 	if len(v.rounds) == 0 && v.LacksUnkept() { // the neighbours are at it, and may be as stuck
 		if v.tickBy(now.Add(checkEvery)); now.Sub(v.doubtedAt) < doubtEvery {
