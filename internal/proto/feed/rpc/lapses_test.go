@@ -81,3 +81,18 @@ func TestAPhoneDoesNotLinkWhileOneKeeperSendsItsBacklog(t *testing.T) {
 		t.Errorf("Bob has %d messages, and is stuck: %v", len(bob.log), bob.client.Stuck())
 	}
 }
+
+func TestKeepersThatHaveAnsweredALookAreNotRememberedAsSilent(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	give(bob.chain(2, 60_000), w.keepers...)
+	bob.downlink = 12_000
+	bob.look()
+	w.run(time.Second, nil)
+	bob.dead = true
+	w.run(10*time.Second, bob.client.Stuck)
+	w.run(2*time.Second, nil)
+	if bob.client.HasNeighbour(); bob.thin.Unserved {
+		t.Error("the next wake would link, and so might each after it")
+	}
+}

@@ -48,8 +48,9 @@ func (v *Client) HasNeighbour() {
 	}
 }
 
+// keepersSilent is false once two have answered the look. If they then seem to die, the member's own links may have filled its line.
 func (v *Client) keepersSilent() bool {
-	return v.lookStuck() && v.rounds[0].willing(&v.channelCaller) < fleet.Quorum
+	return v.lookStuck() && !v.rounds[0].answered() && v.rounds[0].willing(&v.channelCaller) < fleet.Quorum
 }
 
 // keepersGone reports whether the keepers can supply nothing: they have lost the channel, or are silent while a neighbour answers.
