@@ -32,3 +32,12 @@ A late margin of 800 ms made one long wake quicker (23 s against 27), and runs s
 
 A node with over 16 kept channels no longer links for staying open. The first plan was to link in those channels that show life. But a link to a keeper brings nothing that the session does not, once keepers pass on ephemeral messages in small channels too.
 Nodes with few channels still link after 20 s. That is how members without an introducer learn each other's addresses, and it costs them little.
+
+## Under overload
+
+Goodput in thousands a second, at 210,000 offered (real, 480 phones on three cores). The machine was shared, and runs in turn varied from 42 to 94 thousand with its load. So the two builds ran at the same time, and changed cores after each run.
+
+| Build | Runs |
+| --- | --- |
+| The last release | 70.9, 73.3, 75.1 |
+| With turns, and all other fixes up to then | 79.8, 71.1, 84.4 |

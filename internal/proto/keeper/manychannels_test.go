@@ -22,7 +22,9 @@ func (w *world) thinLine(phone *node, kbit int, loss float64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var down, up mono.Time // when each direction is free
 	arrivals := map[*byte]mono.Time{}
-	takes := func(bytes int) time.Duration { return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(kbit) }
+	takes := func(bytes int) time.Duration {
+		return time.Duration(bytes) * 8 * time.Millisecond / time.Duration(kbit)
+	}
 	w.hold = func(p packet) bool {
 		if p.to != phone.addr && p.from != phone.addr {
 			return false
