@@ -36,7 +36,7 @@ A member that never syncs has no looks. For it, each page replaces the heads tha
 A drawn seed showed that wrong within minutes: a trimmed side branch ends in a head that the reply leaves out.
 
 The second version let a keeper take IDs for forgotten if all of them were under its watermark. A tester broke that with a question that was written offline, and a keeper that was cut off and never had it.
-So the request now also names the top of the member's log. A keeper that has forgotten that too has come thousands of messages past the earlier page. A pushed ID never passes for forgotten.
+So the request now also names the top of the member's log, or of what its saved messages cite. The same tester showed that the latter was needed: see `TestARequestNamesAHighHeadThatASavedMessageCites`. A keeper that has forgotten that too has come thousands of messages past the earlier page. A pushed ID never passes for forgotten.
 
 The heads that a page replaces stay in the settings until their next write, since a message that cites them may be in the same commit. They are marked as superseded in the page's own write.
 At first they were not, to save a second write for each summary, and a restart then brought them back.

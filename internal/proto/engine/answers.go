@@ -34,7 +34,6 @@ func (c *Channel) NotePushed(m *wire.Message) error {
 	if c.seen.Shown(m.ID) || c.store.Recalls(m) {
 		return nil
 	}
-	c.seen.TakeSkipped()
 	pushed, room := c.composer.WithPushed(m.ID)
 	if !room {
 		return ErrFull

@@ -259,3 +259,15 @@ func TestAReplyFollowsAPushedMessageThatASkipHasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplyFollowsAPushThatIsOpenedAfterASkip(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob, _ := w.sleeperWithBacklog()
+	bob.skip()
+	question := bob.Status().Gaps[0]
+	bob.openPush(ann, question)
+	if _, deps := bob.cites("reply"); !slices.Contains(deps, question) {
+		t.Errorf("the reply to %v cites %v", question, deps)
+	}
+}

@@ -147,13 +147,14 @@ func (s *Seen) store() {
 func (s *Seen) Heads() []wire.ID { return slices.DeleteFunc(slices.Clone(s.heads), s.log.Had) }
 
 // Noted returns the Noted of a request. A keeper takes IDs that it does not remember for old if all of them are low, so the list has a high
-// one to show how old they are. The top of an earlier page is among the heads, or else the log has got that far. Nothing shows the age of a push.
+// one to show how old they are. The top of an earlier page is among the heads, or a saved message cites it, or the log has got that far.
+// Nothing shows the age of a push.
 func (s *Seen) Noted() []wire.ID {
-	ids, logged := s.Heads(), s.log.DurableHeads()
+	ids, others := s.Heads(), ascending(slices.Concat(s.log.DurableHeads(), s.cited))
 	if pushed := s.pushed(); len(pushed) > 0 {
 		ids = slices.Concat([]wire.ID{{Height: wire.MaxHeight}}, pushed, ids)
-	} else if len(ids) > 0 && len(logged) > 0 && logged[len(logged)-1].Height > ids[len(ids)-1].Height {
-		ids = slices.Concat(logged[len(logged)-1:], ids)
+	} else if len(ids) > 0 && len(others) > 0 && others[len(others)-1].Height > ids[len(ids)-1].Height {
+		ids = slices.Concat(others[len(others)-1:], ids)
 	}
 	return ids[:min(len(ids), MaxIDs)]
 }

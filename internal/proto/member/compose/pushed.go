@@ -27,6 +27,7 @@ func (c *Composer) WithPushed(id wire.ID) (pushed []wire.ID, room bool) {
 }
 
 // followsAnyway does not go by height. A message that was written offline may be lower than all that the member remembers.
+// One that a skip has given up stays listed until it has joined the previewed heads.
 func (c *Composer) followsAnyway(id wire.ID) bool {
-	return c.Store.Logged(id) || c.Store.Lookup(id) == store.Forgotten || c.Store.GivenUp(id)
+	return c.Store.Logged(id) || c.Store.Lookup(id) == store.Forgotten || c.Store.GivenUp(id) && !c.Store.Reason(id).OfSkip()
 }
