@@ -32,7 +32,7 @@ var fates = map[string]string{
 	"UnsureUntil": "D",
 	// These describe the log, or what goes on while it is a member.
 	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Named": "L", "Fleet.Packed": "L",
-	"Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
+	"Fleet.Attached": "L", "Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
 	"JoinedAt": "L", "JoinedUptime": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
 	"Offered": "L", "Ousted": "L", "Previewed": "L", "Pushed": "L", "Reading": "L", "Returns": "L", "Spared": "L", "Superseded": "L",
 	"Backfill": "L", "CitesChecked": "L", "Confirmed": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
