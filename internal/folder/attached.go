@@ -7,4 +7,6 @@ type Attached struct {
 	Fleet       wire.Key `json:"fleet"`
 	Token       []byte   `json:"token"`
 	Introducers []string `json:"introducers,omitempty"`
+	// LostAt is when the keepers were first found to have no ticket, in Unix seconds, or 0.
+	LostAt int64 `json:"lost_at,omitempty"`
 }

@@ -31,6 +31,11 @@ func TestSeedsThatHaveStrandedBriefSleepersInTunnels(t *testing.T) {
 		91740219: "a backlog is longer than any wake brings",
 		91740029: "at 28% loss, a newcomer must borrow expired messages",
 		91740246: "at a round trip of 380 ms, newcomers must learn of the fleet, choose a start and catch up",
+
+		93300137:  "the fleet has lost the channel, and its two members are never awake together for long enough to link",
+		91019992:  "the fleet has lost the channel, and all its members are brief wakers in tunnels",
+		118013074: "the fleet has lost the channel, and a chain of messages would come one for each meeting",
+		118013080: "the fleet has lost the channel, and one of two members lacks 21 messages",
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -46,10 +51,7 @@ func TestSeedsThatShowOpenBugsOfBriefSleepersInTunnels(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
 		72000176:  "at 20% loss, wakes of 2 s hold too few round trips to fetch what is kept",
-		93300137:  "the fleet has lost the channel, and its two members are never awake together for long enough to link",
-		91019992:  "the fleet has lost the channel, and all its members are brief wakers in tunnels",
-		118013074: "a phone ends with parked messages, and calls nothing missing (not traced)",
-		118013080: "after the operator has accepted a loss, one of two members never gets 21 messages (not traced)",
+		131800048: "under a full quota, an author meets the others too briefly for a receipt",
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
 			t.Parallel()

@@ -145,6 +145,7 @@ func (a *attaching) grant() {
 
 func (a *attaching) adopt() {
 	a.learn(a.pass.List)
+	a.noteAttached()
 	if a.member.AfterCommit(a.end); a.member.Client() != nil {
 		a.member.Client().Retry(a.member.Now()) // the token may be a roomier one
 	}

@@ -93,6 +93,8 @@ type Client struct {
 	askedCrowdsKeeper bool
 	// recalls is true until it has called the keepers that a neighbour named in an earlier run.
 	recalls bool
+	// reattached is true once it has offered the ticket again to keepers that still say that they have none.
+	reattached bool
 	// pressing is what the records' exchange was last told. At settlesAt, unless that is 0, one holder of the owed records is enough.
 	pressing  bool
 	settlesAt mono.Time
@@ -147,6 +149,7 @@ func (g *Client) TickQuorumCalls() {
 			e.done(err)
 		}
 	}
+	g.tickReattach()
 	g.tickLeaver()
 	g.tickOwed()
 	g.tickNotice()
