@@ -7,6 +7,7 @@ Testers, which were models, found nine bugs at 0fe3b940 with one cause. The code
 `Watermark.Standing` says whether an ID is had, owed or declined. Only the app declines, by a skip, a join from now or `GiveUp`. Where the member cannot tell, the ID is owed.
 
 When a bundle is logged without one of its cites, that cite is had, declined or stored as a gap. `owedCites` is the one place that decides that. The simulator checks it for every entry that an app reads (`lab/sim/cites.go`), and works out for itself what the app has declined.
+With the cites of a laggard's head ignored again, that check fails 9 of the 100 seeds from 140500000 of `--sparse`, and otherwise none (simulated).
 
 Heights remain in one place. Skipped history under an automatic gap counts as owed if it is lower than that gap. That errs towards fetching too much.
 
