@@ -16,7 +16,22 @@ import (
 // The caller must append none of the other gaps while the skip marker is among Unapplied.
 func (s *Store) AddSkipMarker(w SkipMarker) {
 	w.Gaps = slices.DeleteFunc(slices.Clone(w.Gaps), func(id wire.ID) bool { return s.Lookup(id) == Held && !s.IsDamaged(id) })
+	count := len(s.skipMarkers.IDs)
+	for _, pending := range append(s.Unapplied(), w) {
+		count += len(pending.Gaps) + len(pending.Before)
+	}
+	if count > past.MaxSkipped {
+		w.Came = s.gapsThatCame()
+	}
 	s.skipMarkers.Queued, s.maintenanceDue = append(s.skipMarkers.Queued, w), true
+}
+
+func (s *Store) gapsThatCame() map[wire.ID]bool {
+	came := map[wire.ID]bool{}
+	for _, id := range s.AllGivenUp() {
+		came[id] = s.Had(id)
+	}
+	return came
 }
 
 // Skipping reports whether a skip marker has yet to take effect.

@@ -37,6 +37,8 @@ type SkipMarker struct {
 	Reason Reason
 	// Cited holds those of them that a logged bundle is proven to follow.
 	Cited []wire.ID
+	// Came holds the earlier gaps that have been delivered since, if some must be forgotten to make room for these.
+	Came map[wire.ID]bool
 	// Before holds the last IDs that precede a start from now. They count as delivered.
 	Before []wire.ID
 	// Cut is borrowed from a neighbour. A message that it covers, under Floor, is marked late.
@@ -184,18 +186,18 @@ func (v *skipState) Add(w SkipMarker) (gaps []wire.ID) {
 	v.LateUnder, v.Above = max(v.LateUnder, w.LateUnder), max(v.Above, w.Floor, w.LateUnder, w.Start)
 	v.Format1LateUnder, v.Above = max(v.Format1LateUnder, w.Format1LateUnder), max(v.Above, w.Format1LateUnder)
 	if len(v.IDs) > MaxSkipped {
-		v.shed(w.Gaps)
+		v.shed(w.Gaps, w.Came)
 	}
 	return gaps
 }
 
 // shed drops an eighth of the IDs: the highest that are filled, and then the lowest but for those to keep. One of these that is
 // cited again is then a gap again.
-func (v *skipState) shed(keep []wire.ID) {
+func (v *skipState) shed(keep []wire.ID, came map[wire.ID]bool) {
 	const left = MaxSkipped - MaxSkipped/8
 	ids := slices.SortedFunc(maps.Keys(v.IDs), wire.ID.Compare)
 	for _, id := range slices.Backward(ids) {
-		if len(v.IDs) > left && v.IDs[id] == filled && !slices.Contains(v.Gaps, id) {
+		if len(v.IDs) > left && (v.IDs[id] == filled || came[id]) && !slices.Contains(v.Gaps, id) {
 			delete(v.IDs, id)
 		}
 	}

@@ -141,7 +141,9 @@ func (h *Watermark) IgnoresCites(b *wire.Bundle) bool {
 	if !b.Solo() || h.store.Old(b) || h.store.SkipState().Cut.Names(&b.Messages[0]) || h.endsLimitedStretch(b) {
 		return true
 	}
-	if !h.graph.Awaits(b.ID) && !h.choseToSkip(b) && h.Wants(b.ID) != AsMessage { // it is the head of a member that has fallen behind
+	// A head or a gap that nothing waits for brings no run, unless it is under a start from now, or has never spread and is above all skips.
+	mayBeForked := h.choseToSkip(b) || h.Wants(b.ID) == AsMessage && b.ID.Height >= h.store.DeclinedUnder()
+	if !h.graph.Awaits(b.ID) && !mayBeForked {
 		return true
 	}
 	if h.room() > 0 && int64(h.graph.Bytes()) >= h.stretchLimit() && h.choseToSkip(b) { // the run would push newer messages out

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/causal"
@@ -95,5 +96,21 @@ func TestAVisitDoesNotFetchPastTheEndOfAStretch(t *testing.T) {
 	m.Store.AddSkipMarker(store.SkipMarker{Gaps: end, Cited: end})
 	if got := h.Gaps(); len(got) > 0 {
 		t.Fatalf("while the next gap is being stored, a visit would fetch %v", got)
+	}
+}
+
+// The skip's cut covers the message by its height, and does not name it.
+func TestASingleGapUnderASkipBringsNoRunOfItsAuthor(t *testing.T) {
+	m, h := newWatermark(t)
+	cited := m.Write(m.Write().ID)
+	var covered cut.Cut
+	covered.Add(cited.Chain(), 100)
+	m.Store.AddSkipMarker(store.SkipMarker{Reason: store.SkippedAhead, Gaps: []wire.ID{{Height: 100}}, Cut: covered, Floor: 101, SkipUnder: 101})
+	m.Store.AddSkipMarker(store.SkipMarker{Reason: store.Unspread, Gaps: []wire.ID{cited.ID}})
+	m.Check(m.Store.Flush())
+	m.Store.ApplySkipMarker()
+	m.Store.ApplySkipMarker()
+	if !h.Wants(cited.ID).Sought() || !h.IgnoresCites(cited) {
+		t.Fatal("it is not fetched, or not alone")
 	}
 }
