@@ -17,6 +17,7 @@ It rides in a registration, which is already repeated until it is answered, and 
 **The cost.** In a channel with no keepers, each confirmed post costs one registration at each of up to three introducers, at most about one a second for each author. A `Sync` costs one too, unless an answer has come within the last second.
 The first `Sync` in an introducer's outage waits until the node has given that up, or for 2 s. For 40 s after all introducers have restarted, a waking phone's `Sync` takes 10 s and says `nobody`.
 If all holders of a noticed message vanish, each `Sync` does that for one to two days, unless every member answers. An introducer now sees when a member posts.
+A notice is sealed and not signed, so a banned member with a modified program can cause that delay too. A signature would more than double its size, and leave room for five in a packet.
 
 **What it cannot know.** No notice exists if the writers reach no introducer, if they or the introducer are of 0fe3b940, or if the one packet is lost and the author goes at once.
 A notice is lost at the introducer's restart unless its author is awake, after a day, or once eight other authors have written. A busy channel of 100 members leaves none, because its messages would flood the introducers.

@@ -158,3 +158,38 @@ func TestACutInWhichNobodyWroteDelaysNoSync(t *testing.T) {
 	u.within(5*time.Second, "Bob's Sync ends", push(u.story, u.bob))
 	u.expect(u.bob.channel.IsWitness(u.bob.clock), "it ends by neighbours")
 }
+
+func TestNoticesOfHistoryThatANewcomerNeverGetsDelayNoSync(t *testing.T) {
+	t.Parallel()
+	for _, trimmed := range []bool{false, true} {
+		s := newStory(t, setting{noLoss: true})
+		server, phones := asleepBesideServer(s, 4)
+		s.within(10*time.Second, "all sync", push(s, phones...))
+		for range 3 {
+			for _, p := range phones { // concurrent, and of several heights
+				p.post("old news")
+			}
+			phones[0].say("and more")
+			s.wait(2 * time.Second)
+		}
+		s.allArrive(time.Minute)
+		join := s.joinFromNow
+		if trimmed {
+			for _, p := range s.people {
+				p.retain(0, time.Minute)
+			}
+			s.wait(10 * time.Minute)
+			join = s.join
+		}
+		for _, p := range phones {
+			p.sleep()
+		}
+		newcomer := join()
+		s.wait(2 * time.Minute)
+		newcomer.sleep()
+		s.wait(time.Minute)
+		newcomer.wake()
+		s.within(5*time.Second, "the newcomer's Sync ends", newcomer.sync())
+		s.expect(newcomer.channel.IsWitness(newcomer.clock) && server.channel.IsWitness(server.clock), "it ends by neighbours")
+	}
+}
