@@ -10,8 +10,10 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/feed/rpc"
 )
@@ -186,6 +188,45 @@ func TestAnAppThatStaysOpenInManyChannelsLinksOnlyOnceItsKeepersDie(t *testing.T
 		m.last[c.ID()] = member{c, m.ann}.send("without keepers")
 	}
 	m.within(15*time.Second, "the messages", func() bool { return m.behind() == 0 })
+}
+
+func TestAnAppInManyChannelsHearsAnAuthorThatCannotReachTheKeepers(t *testing.T) {
+	t.Parallel()
+	m := newManyChannels(t, 17, 1)
+	m.ann.Sleep(m.now)
+	m.ann.Wake(m.now)
+	m.open()
+	m.run(30 * time.Second)
+	m.drop(func(p packet) bool {
+		return p.from == m.ann.addr && p.to != m.bob.addr || p.to == m.ann.addr && p.from != m.bob.addr
+	})
+	ann := member{m.ann.Channels()[0], m.ann}
+	m.last[ann.ID()] = ann.send("can you hear me?")
+	m.within(15*time.Second, "the message", func() bool { return m.behind() == 0 })
+}
+
+func TestAnOwnedChannelWaitsForItsTurnWithoutSpinning(t *testing.T) {
+	t.Parallel()
+	w := newOwnedWorld(t)
+	phone, pass := w.mod.phone, w.pass(fleet.Admission{Account: "app"})
+	for room := range byte(60) {
+		must(0, phone.join(100+room).attach(pass))
+	}
+	w.sleep(w.mod)
+	w.drop(func(p packet) bool { return p.to == phone.addr })
+	phone.Wake(w.now)
+	w.run(100 * time.Millisecond)
+	ban := func(s policy.Signer) ([]record.Draft, error) { return s.SetRole(wire.Key{1}, record.None, nil) }
+	w.mod.Moderate(w.now, nil, ban, func(err error) { must(0, err) })
+	for range 100 {
+		w.run(step)
+		for range 3 {
+			phone.Tick(w.now)
+		}
+		if phone.Deadline() <= w.now {
+			t.Fatal("the deadline does not move")
+		}
+	}
 }
 
 func TestLongMessagesPassAThinLineInRunsThatStartAwake(t *testing.T) {

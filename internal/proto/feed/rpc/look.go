@@ -66,6 +66,9 @@ func (v *Client) LostTouch(now mono.Time) {
 func (v *Client) CatchUp(now mono.Time) { v.want(now) }
 
 func (v *Client) want(at mono.Time) {
+	if v.wanted && v.wantedAt <= at && v.turn.errand != 0 && v.lookErrand() >= v.turn.errand {
+		return // it is ticked when its turn comes
+	}
 	if !v.wanted || at < v.wantedAt {
 		v.wanted, v.wantedAt = true, at
 	}
