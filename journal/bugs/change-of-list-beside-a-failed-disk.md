@@ -9,3 +9,5 @@
 **The fix.** The check refuses if a keeper that the change needs reports a disk error. Replacing that keeper itself still works.
 
 **Tests.** `TestAChangeIsRefusedIfItNeedsAKeeperWhoseDiskFails`, and `cases/fleet_operations/change_beside_failed_disk_stops_no_channel.py`.
+
+**A regression of the later fix.** An idle keeper now tries its disk when the operator asks, and shows the result at the next question. Beside a dead keeper the command had time for only one, so it refused to drain or replace that keeper. The full run of the cases showed that, and so does `TestADeadKeeperIsDrainedFromAnIdleFleetAtTheFirstTry`. The command now asks for up to 10 s in that situation.

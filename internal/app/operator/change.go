@@ -23,7 +23,10 @@ var errStuck = errors.New("seats stay stuck: see accept-loss")
 // ErrRisky means that a change could leave a shard with fewer than two whole disks.
 var ErrRisky = errors.New("the change is not safe now")
 
-var errSilence = errors.New("no keeper answers")
+var (
+	errSilence = errors.New("no keeper answers")
+	errUntried = errors.New("has yet to show that its disk works")
+)
 
 // OutdatedError means that the operator's list is not the one that the keepers go by.
 type OutdatedError struct{ InForce *fleet.List }
@@ -41,7 +44,11 @@ func CheckChange(ctx context.Context, operator ed25519.PrivateKey, present, next
 		if err == nil {
 			err = checkChange(present, next, reports)
 		}
-		if !errors.Is(err, ErrRisky) || time.Since(began) >= patience { // a keeper that has just started needs a moment
+		limit := patience // a keeper that has just started needs a moment
+		if errors.Is(err, errUntried) {
+			limit = 5 * patience // it takes a second question, and each to a dead keeper takes all the patience
+		}
+		if !errors.Is(err, ErrRisky) || time.Since(began) >= limit {
 			return err
 		}
 	}
@@ -72,7 +79,7 @@ func checkChange(present, next *fleet.List, reports []Report) error {
 		case source && (!r.has(present) || r.Status.Unfilled > 0):
 			return fmt.Errorf("%w: the keeper at %v has yet to fill its own seats", ErrRisky, r.Addr)
 		case (source || needed[i]) && r.Status.Writing && r.Status.DiskError == "":
-			return fmt.Errorf("%w: the keeper at %v has yet to show that its disk works", ErrRisky, r.Addr)
+			return fmt.Errorf("%w: the keeper at %v %w", ErrRisky, r.Addr, errUntried)
 		case source && r.Status.Filling+r.Status.Stuck+r.Status.Broken > 0, // the one that goes may have the last sound copy
 			(source || needed[i]) && r.Status.DiskError != "": // it could not store the list
 			return fmt.Errorf("%w: the keeper at %v is %s", ErrRisky, r.Addr, Describe(r.Status))

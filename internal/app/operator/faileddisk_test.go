@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net/netip"
 	"testing"
+	"time"
 
+	"kestrel.example/skein"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
 	. "kestrel.example/skein/internal/nodetest"
@@ -37,5 +39,26 @@ func TestAChangeIsRefusedIfItNeedsAKeeperWhoseDiskFails(t *testing.T) {
 		if err := checkChange(present, next, reports); !errors.Is(err, c.want) {
 			t.Errorf("replacing keeper %d while %d fails: %v", c.replaced, c.failing, err)
 		}
+	}
+}
+
+// Each question to a dead keeper takes all of the command's patience, and idle keepers need two to show that their disks work.
+func TestADeadKeeperIsDrainedFromAnIdleFleetAtTheFirstTry(t *testing.T) {
+	t.Parallel()
+	ctx, key := Context(t), ed25519.NewKeyFromSeed(make([]byte, 32))
+	sites := []site{newSite(t), newSite(t), newSite(t), newSite(t)}
+	list := fleet.Found([]fleet.Keeper{sites[0].Keeper, sites[1].Keeper, sites[2].Keeper, sites[3].Keeper})
+	Check(list.Sign(key))
+	next := list.Next()
+	Check(errors.Join(next.Drain(sites[3].Key), next.Sign(key)))
+	var last *skein.Keeper
+	for _, s := range sites {
+		last = s.start(t, list)
+	}
+	Eventually(t, "the fleet to be ready", func() bool { return CheckChange(ctx, key, list, next) == nil })
+	Check(last.Close())
+	time.Sleep(12 * time.Second) // past the writes that the death causes
+	if err := CheckChange(ctx, key, list, next); err != nil {
+		t.Error(err)
 	}
 }
