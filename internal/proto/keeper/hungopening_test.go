@@ -58,6 +58,9 @@ func TestNoSiblingCountsOnAChannelWhoseOpeningHangs(t *testing.T) {
 		if _, view, _ := sibling.keeper.Seat(ann.ID()); view != (fleet.View{}) {
 			t.Errorf("the keeper at %v counts without the message", sibling.addr)
 		}
+		if status := sibling.keeper.Status(w.now); status.Stuck > 0 || status.Waiting == 0 {
+			t.Errorf("the keeper at %v does not say that it waits, or suspects a loss: %+v", sibling.addr, status)
+		}
 	}
 	if k.run(3*time.Second, 0); w.holders(1, id) != fleet.Seats || !w.keepers[1].ready() {
 		t.Errorf("%d keepers have the message, or one is not ready", w.holders(1, id))

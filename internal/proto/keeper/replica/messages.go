@@ -128,6 +128,8 @@ type standing struct {
 	whole, ready, covers, abreast shardSet
 	// unused is that of its record.
 	unused bool
+	// unopened holds the shards in which it is not whole only because it has yet to open a channel.
+	unopened shardSet
 }
 
 type entry struct {
@@ -171,6 +173,9 @@ func (r report) append() []byte {
 	for _, p := range r.parcels {
 		b = appendSized(b, p.cut)
 	}
+	if r.unopened != 0 {
+		b = binary.BigEndian.AppendUint64(b, uint64(r.unopened))
+	}
 	return b
 }
 
@@ -209,6 +214,9 @@ func parseReport(data []byte) (_ report, ok bool) {
 		for i := range got.parcels {
 			got.parcels[i].cut = r.Sized()
 		}
+	}
+	if r.Len() > 0 {
+		got.unopened = shardSet(r.Uint64())
 	}
 	return got, r.Err() == nil
 }

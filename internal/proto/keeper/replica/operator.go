@@ -173,7 +173,7 @@ func (s *Seats) Status(now mono.Time) Status {
 			status.Ready++
 		case counts, sh.stage == filling:
 			status.Filling++
-		case sh.stuck():
+		case sh.stuck() && !(sh.siblings[0].unopened | sh.siblings[1].unopened).has(fleet.Shard(i)): // a slow disk is no lost one
 			status.Stuck++
 		default:
 			status.Waiting++

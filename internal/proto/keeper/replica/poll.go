@@ -157,7 +157,7 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	// One that has lost a seat lets go on this word, and may hold what no sibling does.
 	r.ready &= s.where(func(i fleet.Shard, _ *shard) bool { return p.seats.has(i) || p.ended && p.owing[i] == 0 })
 	lagging, unopened := s.lagging(), s.unopenedShards()
-	r.whole, r.unused = s.where(s.whole)&^unopened, s.record.Unused
+	r.whole, r.unopened, r.unused = s.where(s.whole)&^unopened, s.where(s.whole)&unopened, s.record.Unused
 	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.attested(i, sh) }) &^ unopened
 	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
