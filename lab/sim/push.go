@@ -19,13 +19,20 @@ func (k *pushService) Post(p pushes.Push) pushes.Result {
 	run, room := k.fleet.run, k.fleet.rooms[p.Channel]
 	number, _, _ := strings.Cut(p.Endpoint, "#")
 	phone, _ := strconv.Atoi(number)
+	seq, at := plan.Corrupt, k.clock
+	var wrong error
 	entry, err := k.node.Channel(p.Channel).Get(p.ID)
-	if err != nil {
-		return pushes.Result{Outcome: pushes.Sent} // it has been trimmed since
+	if err == nil {
+		seq = room.lineage.number(p.ID, plan.Identify(run.scenario.Seed, room.index, textOf(room.box, entry.Message)))
+		wrong = (*keeperHost)(k).checkPush(room, phone, entry.Message)
+	} else if room.lineage == nil {
+		return pushes.Result{Outcome: pushes.Sent}
 	}
-	seq, at := room.lineage.number(p.ID, plan.Identify(run.scenario.Seed, room.index, textOf(room.box, entry.Message))), k.clock
-	wrong := (*keeperHost)(k).checkPush(room, phone, entry.Message)
 	k.world.later(k.host, func() error {
+		if err != nil { // it has been trimmed since, and is pushed as its ID alone
+			room.lineage.refresh()
+			seq = room.lineage.seqOf(p.ID)
+		}
 		z := run.members[phone].sleeper
 		if z == nil { // it never sleeps, and has subscribed to its mentions
 			k.recorder.Pushed(at, room.index, phone, seq, 0)
