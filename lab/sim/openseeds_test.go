@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"kestrel.example/skein/internal/long"
+	"kestrel.example/skein/internal/unmet"
+)
 
 // A wiped member joins again, and all its neighbours give an ID up before its own GiveUpAfter is over.
 func TestSeedInWhichAFirstJoinIsTakenForImpatience(t *testing.T) {
@@ -9,4 +14,12 @@ func TestSeedInWhichAFirstJoinIsTakenForImpatience(t *testing.T) {
 	if err != nil {
 		t.Errorf("%.200v", err)
 	}
+}
+
+// A seat is moving, and a partition leaves a keeper with only the newcomer, while the other two keep a ban under the old list.
+func TestSeedInWhichAKeeperTakesANewcomersWordOnBans(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	_, err := Drawing{Size: 1, MockCiphers: true, Overrun: true, Owned: true, Previews: true}.Try(t.Context(), 176002153)
+	unmet.Bound(t, err == nil, "a keeper serves against a kept ban for over 5 s: %.200v", err)
 }
