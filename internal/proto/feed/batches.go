@@ -31,8 +31,8 @@ type Intake struct {
 	// total counts the bytes of all reads, and arrived meters them. The channels of a node take turns on its line.
 	total   int
 	arrived flow.Meter
-	// heardAt is when the last of them came.
-	heardAt mono.Time
+	// heardAt is when the last of them came, and backlogAt the last of a read that had yet to reach the end.
+	heardAt, backlogAt mono.Time
 	// slowAt is when a follower's batch last took over slowBatch, or 0.
 	slowAt mono.Time
 	// Pace outlasts the process. A read last added to it at judgedAt.
@@ -46,7 +46,12 @@ func (i *Intake) Room() int { return max(0, intakeBytes-i.queued) }
 // CatchesUp reports whether any of the node's channels does.
 func (i *Intake) CatchesUp() bool { return i.behind > 0 }
 
-// Busy reports whether one does, and the node's reads bring enough for that.
+// BringsBacklog reports whether some read is doing so just now.
+func (i *Intake) BringsBacklog(now mono.Time) bool {
+	return i.CatchesUp() && now.Sub(i.backlogAt) < slowHolder || i.backlogAt != 0 && now.Sub(i.backlogAt) < CatchUpLag
+}
+
+// Busy reports whether a channel catches up, and the node's reads bring enough for that.
 func (i *Intake) Busy(now mono.Time) bool { return i.CatchesUp() && i.flows(now) }
 
 func (i *Intake) flows(now mono.Time) bool {

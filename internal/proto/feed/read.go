@@ -72,6 +72,9 @@ func (d *read) Write(now mono.Time, p []byte) {
 		d.storeAt = now.Add(storeEvery)
 		d.storePartial()
 	}
+	if !d.ended && !d.atEnd {
+		r.config.Intake.backlogAt = now
+	}
 	if !r.taking && (len(r.queue) > 0 || d.slice != nil && d.leads() && len(d.slice.batches) > 0) {
 		r.wake(now)
 	}

@@ -198,12 +198,6 @@ func (r *Reader) Behind() bool {
 // Opening reports whether a read has yet to get its first bytes.
 func (r *Reader) Opening() bool { return r.read != nil && !r.read.flows }
 
-// Flows reports whether a read is bringing a backlog just now.
-func (r *Reader) Flows(now mono.Time) bool {
-	d := r.read
-	return d != nil && d.flows && !d.ended && !d.atEnd && now.Sub(d.heardAt) < slowHolder
-}
-
 // Hopeful reports whether the reader is Behind, and has no reason to doubt that waiting will end that.
 func (r *Reader) Hopeful() bool { return r.Behind() && !r.failed }
 

@@ -143,6 +143,21 @@ func TestShortRunsOfManyChannelsAddUpOnAThinLine(t *testing.T) {
 	m.runs(30, func() bool { return m.behind() == 0 })
 }
 
+func TestShortRunsOfAFewChannelsWithLongMessagesAddUp(t *testing.T) {
+	t.Parallel()
+	m := newManyChannels(t, 4, 1)
+	m.ann.Node = nil
+	m.thinLine(m.bob, 64, 0.1)
+	sent := map[wire.ChannelID]wire.ID{}
+	for _, c := range m.bob.Channels() {
+		sent[c.ID()] = member{c, m.bob}.send(string(make([]byte, 5000)))
+	}
+	m.run(time.Second)
+	m.runs(16, func() bool {
+		return !slices.ContainsFunc(m.bob.Channels(), func(c *engine.Channel) bool { return !c.Kept(sent[c.ID()]) })
+	})
+}
+
 func TestTheOpenChannelAndAMessageGoAheadOfTheOthersOnAThinLine(t *testing.T) {
 	t.Parallel()
 	m := newManyChannels(t, 100, 3)

@@ -194,8 +194,8 @@ type Client struct {
 	urgent  bool
 	uploads uploads
 	turn    turn
-	// These are what the gate and the reader said at the last Tick.
-	othersServed, backlogFlows bool
+	// These are what the gate and the intake said at the last Tick.
+	othersServed, lineIsBusy bool
 	// contacts holds what each keeper has last said of its log.
 	contacts [fleet.Seats]contact
 
@@ -315,7 +315,7 @@ func (v *Client) Tick(now mono.Time) {
 		v.tickReport(now)
 		v.tickWithheld(now)
 		v.tickTurn(now)
-		v.backlogFlows = v.reader.Flows(now)
+		v.lineIsBusy = v.Intake.BringsBacklog(now) || v.Gate.uploads(now)
 	}
 }
 
@@ -334,9 +334,9 @@ func (v *Client) Progress() Progress {
 // Stuck reports whether the keepers do not serve for now.
 func (v *Client) Stuck() bool { return v.lookStuck() || v.depositStuck() }
 
-// lookStuck is false while one keeper sends a backlog. That may fill the line, so that the others' packets are lost, and links would starve it.
+// lookStuck is false while a backlog or an upload is under way. That may fill the line, so that other packets are lost, and links would starve it.
 func (v *Client) lookStuck() bool {
-	return len(v.rounds) > 0 && v.stuck(&v.rounds[0].poll) && (!v.backlogFlows || v.rounds[0].refusal() != 0)
+	return len(v.rounds) > 0 && v.stuck(&v.rounds[0].poll) && (!v.lineIsBusy || v.rounds[0].refusal() != 0 || !v.rounds[0].recent && !v.Pulling())
 }
 
 func (v *Client) depositStuck() bool { return v.deposit != nil && v.stuck(&v.deposit.poll) }
@@ -355,7 +355,7 @@ func (v *Client) stuck(p *poll) bool {
 }
 
 // CaughtUp reports whether the member has all that the keepers have named, and they have all its messages.
-func (v *Client) CaughtUp() bool { return v.current && v.deposit == nil }
+func (v *Client) CaughtUp() bool { return v.current && v.deposit == nil && !v.uploads.waits }
 
 // Queued reports whether a look waits for its turn at keepers that are busy.
 func (v *Client) Queued() bool { return len(v.rounds) > 0 && v.rounds[0].queued }

@@ -92,6 +92,7 @@ func (v *Client) stopDepositing() {
 }
 
 func (v *Client) tickDeposit(now mono.Time) {
+	v.uploads.waits = false
 	if d := v.deposit; d != nil {
 		counts := func(seat int) bool {
 			if d.surplus {
@@ -123,7 +124,7 @@ func (v *Client) tickDeposit(now mono.Time) {
 			v.stopDepositing()
 			return
 		}
-		if d == nil && !surplus && !v.takeTurn(now, toSend) {
+		if d == nil && !surplus && (v.awaitsUplink(now, messages) || !v.takeTurn(now, toSend)) {
 			return
 		}
 		if d == nil || messages[0].ID != d.messages[0].ID || surplus != d.surplus {

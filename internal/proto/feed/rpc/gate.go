@@ -72,6 +72,9 @@ type Gate struct {
 	// leastTrip is the shortest round trip of this wake, and agreedAt when two keepers last answered any channel.
 	leastTrip          time.Duration
 	agreedAt, syncedAt mono.Time
+	// uploader, unless nil, has the long deposit that others wait for on a thin line. Some upload last got further at uploadAt.
+	uploader *Client
+	uploadAt mono.Time
 	// silent holds the keepers that have not answered in a whole turn of this wake.
 	silent []fleet.Keeper
 	// wokeAt is when the first channel did.
@@ -97,14 +100,14 @@ func (g *Gate) Many() bool { return g.awake > fewChannels }
 // applies reports whether it has enough of them awake that any might have to wait.
 func (g *Gate) applies() bool { return g != nil && g.awake > leastWidth }
 
-// Idle reports whether no channel has a turn, or waits for one.
-func (g *Gate) Idle() bool { return g.inside == 0 && !g.backlogged() }
+// idle reports whether no channel has a turn, or waits for one.
+func (g *Gate) idle() bool { return g.inside == 0 && !g.backlogged() }
 
 func (g *Gate) backlogged() bool { return len(g.waiting) > 0 }
 
 // Delay returns how long packets should be taken to wait on the line, while turns run on one that has proved thin.
 func (g *Gate) Delay() time.Duration {
-	if g.Place.Width == 0 || g.Idle() {
+	if g.Place.Width == 0 || g.idle() {
 		return 0
 	}
 	return thinDelay
@@ -203,6 +206,9 @@ func (v *Client) leaveGate(now mono.Time) {
 		return
 	}
 	v.endTurn(now)
+	if g.uploader == v {
+		g.uploader = nil
+	}
 	if g.awake--; g.awake == 0 {
 		*g = Gate{Place: g.Place}
 	}
@@ -300,7 +306,7 @@ func (v *Client) tickTurn(now mono.Time) {
 	for len(g.lap) > 0 && g.lap[0].turn.beganAt == 0 {
 		g.Place.After, g.lap = g.lap[0].channel, g.lap[1:]
 	}
-	if g.Idle() { // the next lap may be on another line
+	if g.idle() { // the next lap may be on another line
 		g.Place.After, g.lapped, g.width, g.wasLate = wire.ChannelID{}, false, 0, false
 	}
 }

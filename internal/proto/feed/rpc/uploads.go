@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/feed"
 )
 
@@ -18,6 +19,8 @@ const (
 	slowPage = 750 * time.Millisecond
 	// Small pages begin at smallestPage bytes, and grow until they have the usual size.
 	smallestPage = 4 << 10
+	// uplinkCheck is how often a channel looks whether another's long upload has ended.
+	uplinkCheck = 100 * time.Millisecond
 	// An upload crawls if its round trip is crawlingTrip more than crawlFactor times that to another keeper.
 	crawlingTrip, crawlFactor = 100 * time.Millisecond, 4
 )
@@ -43,6 +46,8 @@ type uploads struct {
 	small int
 	// since is when the first long page was sent, or 0.
 	since mono.Time
+	// waits is true while another channel has the uplink.
+	waits bool
 }
 
 func (v *Client) resetUploads() {
@@ -64,6 +69,9 @@ func (v *Client) watchUpload(now mono.Time, d *deposit, seat int) {
 	if call.Uploading() && !slices.ContainsFunc(d.shares[:], outpaces) || v.queued(now, seat) || v.reader.Late {
 		s.movedAt = now
 	}
+	if v.Gate != nil && call.Uploading() && call.Trip() > 0 && !s.interrupted {
+		v.Gate.uploadAt = now
+	}
 	if now.Sub(s.movedAt) >= slowPage {
 		v.Intake.Pace = feed.Pace{Slow: v.keepers[seat].Key}
 	}
@@ -74,6 +82,29 @@ func (v *Client) watchUpload(now mono.Time, d *deposit, seat int) {
 		}
 		v.tickBy(now)
 	}
+}
+
+// awaitsUplink reports whether long messages must wait for another channel's. On a thin line, pages that share it all miss the end of a short wake.
+func (v *Client) awaitsUplink(now mono.Time, messages []*wire.Bundle) bool {
+	g := v.Gate
+	if g == nil || !GoesToOne(messages) {
+		return false
+	}
+	other := g.uploader
+	if other == nil || other == v || other.deposit == nil || other.deposit.stuck {
+		g.uploader = v
+		return false
+	}
+	v.uploads.waits = v.member.Thin().Up || other.member.Thin().Up || g.Place.Width > 0
+	if v.uploads.waits {
+		v.tickBy(now.Add(uplinkCheck))
+	}
+	return v.uploads.waits
+}
+
+// uploads reports whether some channel's long upload is getting further.
+func (g *Gate) uploads(now mono.Time) bool {
+	return g != nil && g.uploadAt != 0 && now.Sub(g.uploadAt) < slowPage
 }
 
 // uploadBytes returns the size of a deposit's next page.
@@ -93,7 +124,7 @@ func (v *Client) tickUploads(now mono.Time) {
 		v.uploads.since = now
 	case sends && now.Sub(v.uploads.since) >= slowPage:
 		v.noteThin(func(t *folder.Thin) { t.Up = true })
-	case v.deposit == nil && v.fill == nil && len(v.rounds) == 0 && !v.wanted:
+	case v.deposit == nil && !v.uploads.waits && v.fill == nil && len(v.rounds) == 0 && !v.wanted:
 		v.uploads = uploads{}
 		v.noteThin(func(t *folder.Thin) { t.Up = false })
 	}
