@@ -126,8 +126,12 @@ func (e *membershipHost) Interest(id wire.ID, head bool) membership.Interest {
 
 func (e *membershipHost) Fetch(from *mesh.Peer, id wire.ID) {
 	c := (*Channel)(e)
-	c.storeOffered(c.held.WithOffered(id))
+	c.storeOffered(c.held.WithOffered(from.Contact().ID, id))
 	c.heldBy(from, id)
+}
+
+func (e *membershipHost) LeaverHasGone(leaver *mesh.Peer) {
+	(*Channel)(e).storeOffered(e.held.WithoutOffersOf(leaver.Contact().ID))
 }
 
 func (c *Channel) storeOffered(ids []wire.ID) {

@@ -107,3 +107,21 @@ func TestAMessageFromBeforeAJoinFromNowIsFoundToBeKept(t *testing.T) {
 		t.Errorf("it is kept: %v, and so is one that was never sent: %v", ann.Kept(id), ann.Kept(never))
 	}
 }
+
+func TestARecoveryDoesNotWaitForWhatALeaverHasDiscarded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob, cy, backup, _ := onlyBobHolds(w)
+	w.drop(func(p packet) bool { return p.to == cy.phone.addr && len(p.data) > 600 })
+	cy = cy.restart()
+	w.within(time.Minute, "the link", cy.linked)
+	bob.Depart(w.now)
+	w.run(3 * time.Second)
+	bob.throwAway()
+	w.run(time.Second)
+	w.hold = nil
+	cy.restart()
+	ann.phone.disk = backup
+	ann = ann.restart()
+	w.within(90*time.Second, "the recovery", func() bool { return ann.Recovering() == "" })
+}

@@ -35,6 +35,7 @@ type Holdings struct {
 	heldSince mono.Time
 	// startFailed is true once getting or storing a start may have failed.
 	startFailed bool
+	offers      []offer
 }
 
 // New returns the holdings that those parts make up.

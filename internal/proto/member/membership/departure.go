@@ -48,6 +48,8 @@ type Log interface {
 	// member's gaps. A leaver stops naming its bundles at the first that is declined, so the member must ask for its gaps itself.
 	NoteLeaver(leaver *mesh.Peer)
 	AwaitsGaps(leaver *mesh.Peer) bool
+	// LeaverHasGone says that a neighbour has deleted its copy, and so has nothing more to hand on.
+	LeaverHasGone(leaver *mesh.Peer)
 	// Limits returns the member's retention limits, its node's budget included: those that it offers as a successor, and those that it demands of one.
 	Limits() (offered, demanded frame.Limits)
 	// Interest says what the member makes of a bundle that a leaver holds. Fetch gets a wanted one.

@@ -192,6 +192,7 @@ func (k *Tracker) Down(now mono.Time, p *mesh.Peer) {
 	k.noteLeaver(now, p, false)
 	if k.neighbours.Reset(p); p.HasLeft { // its goodbye may have overtaken its farewell
 		k.noteLingering(idOf(p), false)
+		k.member.LeaverHasGone(p)
 	}
 	k.settle(now)
 }
