@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """In a quiet moment, one keeper's ext4 turns read-only. No message comes, so the keeper has not tried to write. The operator adds a keeper, without --force.
-Right (K6; docs/keepers.md: a command refuses to start while a keeper that it needs cannot store the list, and the fleet goes on serving meanwhile):
+Right (docs/keepers.md: a command refuses to start while a keeper that it needs cannot store the list, and the fleet goes on serving meanwhile):
 the command refuses, or else all channels are still kept afterwards, since each has two sound keepers. With `control` the disk is sound. Needs loop devices."""
 import os, sys
 sys.dont_write_bytecode = True

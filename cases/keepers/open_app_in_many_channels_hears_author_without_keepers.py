@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Ann and Bob share 17 kept channels, and their apps have been open for 25 s. Then Ann's network stops passing packets to and from the
 keepers. She and Bob still reach each other directly. She sends a message.
-Right (the brief: members repair gaps for each other; docs/waking.md: a phone links if the keepers do not take its messages): Bob has it within 60 s.
+Right (docs/waking.md: a phone links if the keepers do not take its messages): Bob has it within 60 s.
 With `control` they share 16 channels. With `introducer` the channels have one, which cannot reach the keepers either."""
 import os, sys
 sys.dont_write_bytecode = True

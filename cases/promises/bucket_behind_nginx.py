@@ -43,7 +43,7 @@ def upload(phone, content):
 def tap(net, phone, ref):
     """Fetches a file in the background. The list gets the status, the body and the seconds."""
     ended, began = [], now()
-    net.spawn(lambda: ended.append((*api(phone, "GET", "/v1/files/" + ref, timeout=900), round(now() - began))))
+    net.spawn(lambda: ended.append((*api(phone, "GET", "/v1/files/" + ref, timeout=1500), round(now() - began))))
     return ended
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Bob's sleeping node opens the push of Ann's question. Ann writes 700 KB more, and sleeps. Bob's app skips the backlog, and replies to the push, retrying while that is refused as busy. It wakes only after its first try.
 Cy, who has slept through all that wakes beside Bob, and reaches the keepers a little later. In the control Bob syncs between the skip and the reply.
-Right (docs/promises.md: if B's author had read A, no log has A after B unless it is marked late): Cy, who has skipped nothing, gets the question before the reply."""
+Right (docs/promises.md: if B's author had read A, no log has A after B unless it is marked late): Cy, who has skipped nothing, gets the question before the reply, and the reply is higher."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "promises"))
@@ -35,7 +35,8 @@ def case(net: Net) -> tuple[bool, str]:
     if not until(lambda: {question, reply} <= set(cy.ids()), 60, 0.5):
         raise RuntimeError("Cy lacks a message: " + cy.brief())
     log = [m for m in cy.log() if m["id"] in (question, reply)]
-    return log[0]["id"] == question, f"Bob's first try got {first[0]}; Cy has " + ", then ".join(
+    heights = [int(id.split("-")[0]) for id in (question, reply)]
+    return log[0]["id"] == question and heights[0] < heights[1], f"Bob's first try got {first[0]}; Cy has " + ", then ".join(
         ("the question" if m["id"] == question else "the reply") + " (late)" * m.get("late", False) for m in log)
 
 

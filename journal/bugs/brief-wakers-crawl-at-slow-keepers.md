@@ -4,4 +4,4 @@
 - **How it shows** (simulated). The keepers have every message, and uplinks of under 0.1 Mbit/s. Some phones still lack hundreds after 40 minutes.
 - **Causes.** Each wake gets 10 to 17 KB. In all three seeds those were mostly bytes that the phone had, since a read from a mirror stored no position. That alone explains 134400046, and with [a rewind to the start](trimming-reader-rewinds-to-the-start.md) it explains 134400082.
   With both changed, a phone of 134400153 still went down a side branch by about one message a wake. Its reads for the whole branch mostly brought nothing before the wake ended. We did not find out why it did not link instead.
-- **Test.** None in CI, since the seed takes minutes. `skein-lab fuzz --seed 134400153 --size 3 --brief` fails at some timings.
+- **Test.** `TestASeedInWhichBriefWakersCrawlAtVerySlowKeepers`, expected to fail.

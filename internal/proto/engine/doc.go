@@ -26,7 +26,7 @@
 //   - A channel's life: channel, services, join, leave, memberlist, introducers, listener, upkeep, status.
 //   - Its own messages: send, answers, outbox, author.
 //   - Bundles on their way: carrying, crew, folding, spreading, branches, overload.
-//   - Bundles that come: fetching, member, arrival, parking, progress, read, feeding, genuine.
+//   - Bundles that come: fetching, member, arrival, parking, progress, read, feeding, thinline, genuine.
 //   - Having all of them: custody, sync, uptodate, witness, notices, history, retention, refills.
 //   - Losses: disk, mending, recovery, appeals, returns.
 //   - Roles: owned, compared.
