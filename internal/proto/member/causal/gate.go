@@ -44,11 +44,7 @@ func (g *Graph) Pass(author wire.Key) {
 // Refuse drops all that lacks a pass of that author's, whatever else it waits for. What cites it then has a gap.
 func (g *Graph) Refuse(author wire.Key) {
 	for _, id := range ascending(g.parked) {
-		b := g.Parked(id)
-		if b == nil {
-			continue
-		}
-		if key, unpassed := g.Gate.Unpassed(b); unpassed && key == author {
+		if key, unpassed := g.Gate.Unpassed(g.parse(g.parked[id])); unpassed && key == author {
 			g.drop(g.parked[id])
 		}
 	}
@@ -67,6 +63,6 @@ func (g *Graph) stopAwaitingPass(p *parked) {
 // Rejudge asks again which parked bundles are void.
 func (g *Graph) Rejudge() {
 	for _, p := range g.parked {
-		p.void = !p.isStub() && g.Gate.Void(g.parse(p))
+		p.void = g.Gate.Void(g.parse(p))
 	}
 }

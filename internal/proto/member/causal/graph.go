@@ -254,13 +254,9 @@ func (g *Graph) advance(p *parked) error {
 		g.unpark(p)
 		return nil
 	}
-	if p.isStub() {
-		g.dropStubs(p)
-		return nil
-	}
 	b := g.parse(p)
 	author, unpassed := g.Gate.Unpassed(b)
-	switch lacks := g.lacking(b); {
+	switch lacks := g.stillLacking(p, b); {
 	case lacks != nil:
 		g.watch(p, lacks)
 	case unpassed:

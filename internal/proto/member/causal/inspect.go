@@ -12,9 +12,9 @@ import (
 // Holds reports whether the bundle id is parked.
 func (g *Graph) Holds(id wire.ID) bool { return g.parked[id] != nil }
 
-// Parked returns the parked bundle id, or nil if there is none or only a stub.
+// Parked returns the parked bundle id, or nil.
 func (g *Graph) Parked(id wire.ID) *wire.Bundle {
-	if p := g.parked[id]; p != nil && !p.isStub() {
+	if p := g.parked[id]; p != nil {
 		return g.parse(p)
 	}
 	return nil
@@ -91,21 +91,15 @@ func (g *Graph) Needed(wanted ...wire.ID) []wire.ID {
 			here[message] = true
 		}
 		if needed[id] || g.holdsNews(p) || slices.Contains(wanted, id) {
-			for _, cite := range g.allLacking(p) {
-				needed[cite] = true
+			b := g.parse(p)
+			for _, cite := range b.Cites {
+				if g.waitsFor(b, cite) && (!p.spent || slices.Contains(b.Parents, cite)) {
+					needed[cite] = true
+				}
 			}
 		}
 	}
 	return slices.DeleteFunc(ascending(needed), func(id wire.ID) bool { return here[id] })
-}
-
-// allLacking returns the cites that hold p up. A stub knows only those that it watches.
-func (g *Graph) allLacking(p *parked) []wire.ID {
-	if p.isStub() {
-		return slices.DeleteFunc(slices.Clone(p.watched), g.log.Satisfied)
-	}
-	b := g.parse(p)
-	return slices.DeleteFunc(slices.Clone(b.Cites), func(cite wire.ID) bool { return !g.waitsFor(b, cite) })
 }
 
 // HeadsUnder returns the parked bundles under a height that no other waits for, in no order.
@@ -212,7 +206,7 @@ func (g *Graph) Abandon(id wire.ID) {
 // AuthorsBehind counts the authors of the messages whose bundles wait for id, however indirectly.
 func (g *Graph) AuthorsBehind(id wire.ID) int {
 	authors := map[wire.Key]bool{}
-	for _, p := range slices.DeleteFunc(g.behind(id), (*parked).isStub) {
+	for _, p := range g.behind(id) {
 		b := g.parse(p)
 		for i := range b.Messages {
 			authors[b.Messages[i].Author] = true

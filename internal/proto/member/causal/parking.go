@@ -14,8 +14,10 @@ const keptRoom = 32
 type parked struct {
 	*wire.Contents
 	Origin
-	raw      []byte // nil in a stub
+	raw      []byte
 	messages int
+	// spent is true once Abridge has found all its messages delivered.
+	spent bool
 	// watched holds the cites that it was last found to lack, and lacks counts those still to come.
 	watched []wire.ID
 	lacks   int

@@ -97,7 +97,7 @@ func (h *Watermark) Needs(id wire.ID) bool {
 func (h *Watermark) UnparkSkipped() (needed []*wire.Bundle) {
 	for _, id := range slices.Backward(h.graph.Between(0, h.store.SkipState().SkipUnder)) {
 		b := h.graph.Parked(id)
-		if b == nil || !h.store.InSkipped(b) && !h.store.SkippedOver(id) || h.held.InOutbox(id) != nil {
+		if !h.store.InSkipped(b) && !h.store.SkippedOver(id) || h.held.InOutbox(id) != nil {
 			continue
 		}
 		if h.graph.Unpark(id); h.Needs(id) || slices.ContainsFunc(b.Contents.Messages, h.Needs) {

@@ -151,9 +151,6 @@ func (h *Watermark) IgnoresCites(b *wire.Bundle) bool {
 	}
 	for id, run := b.ID, 0; h.graph.Awaits(id); run++ {
 		citer := h.graph.Parked(h.graph.Waiter(id).Of)
-		if citer == nil { // only a stub is left of it
-			return false
-		}
 		byAuthor := slices.ContainsFunc(citer.Messages, func(m wire.Message) bool { return m.Chain() == b.Chain() && slices.Contains(m.Deps, id) })
 		if !byAuthor || run == longestRun {
 			return run == 0 && (h.store.InSkipped(citer) || !h.worthFollowing(b)) || byAuthor

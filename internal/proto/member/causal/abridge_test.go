@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/proto/member/causal"
 )
 
 // The carrier's bundles follow a message that this member misses. The messages in them do not, and take ten times its buffer.
@@ -27,25 +26,20 @@ func TestIndependentMessagesFlowPastAMissingOne(t *testing.T) {
 		if err := m.graph.Unpack(math.MaxUint64); err != nil || !m.has[last.ID] {
 			t.Fatalf("message %d is not delivered: %v", i, err)
 		}
-		if m.graph.WantsStubs() {
-			m.graph.MakeStubs(m.Has)
+		if m.graph.WantsAbridging() {
+			m.graph.Abridge(m.Has)
 		}
 	}
 	if gaps := m.graph.Gaps(); m.graph.Evicted > 0 || !slices.Equal(gaps, []wire.ID{missing.ID}) || !slices.Equal(m.graph.Needed(chain[200].ID), gaps) {
 		t.Fatalf("%d bundles were evicted, and the gaps are %v", m.graph.Evicted, gaps)
 	}
 
+	// No other member need have those bundles any more.
 	m.opened()
 	news := write(3, chain[200].ID)
 	m.add(news, 0)
 	m.add(missing, 0)
-	if opened := m.opened(); len(opened) != 1 || m.graph.Holds(chain[1].ID) || m.graph.Holds(opened[0]) {
-		t.Fatalf("the stubs are not fetched again, but %v", opened)
-	}
-	for _, b := range chain[1:] {
-		m.addAs(b, causal.Origin{History: true})
-	}
-	if !m.has[news.ID] || m.graph.Bytes() > 0 {
-		t.Errorf("%d bytes are still parked", m.graph.Bytes())
+	if opened := m.opened(); len(opened) > 0 || !m.has[news.ID] || m.graph.Bytes() > 0 {
+		t.Errorf("%v must be fetched, and %d bytes are still parked", opened, m.graph.Bytes())
 	}
 }
