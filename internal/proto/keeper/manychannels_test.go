@@ -205,6 +205,20 @@ func TestAnAppThatStaysOpenInManyChannelsLinksOnlyOnceItsKeepersDie(t *testing.T
 	m.within(15*time.Second, "the messages", func() bool { return m.behind() == 0 })
 }
 
+func TestAnAppInManyChannelsKeepsNoLinksAfterADeadSpot(t *testing.T) {
+	t.Parallel()
+	m := newManyChannels(t, 40, 1)
+	m.ann.Node = nil
+	m.open()
+	m.run(5 * time.Second)
+	m.bob.cutOff = true
+	m.run(10 * time.Second)
+	m.bob.cutOff = false
+	if m.run(30 * time.Second); m.links() > 0 || !m.bob.Channels()[0].Status().Synced {
+		t.Errorf("Bob has %d links, or is not synced", m.links())
+	}
+}
+
 func TestAnAppInManyChannelsHearsAnAuthorThatCannotReachTheKeepers(t *testing.T) {
 	t.Parallel()
 	m := newManyChannels(t, 17, 1)
