@@ -1,10 +1,15 @@
 package engine
 
 import (
+	"time"
+
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/proto/member/progress"
 	"kestrel.example/skein/internal/proto/member/reconcile"
 )
+
+// A member that is fed asks its neighbours for nothing. So their word lapses once the feed has been behind for longestFedLag.
+const longestFedLag = 10 * time.Second
 
 // freshness is what the app was last told of its connection, and when that was looked at.
 type freshness struct {
@@ -49,7 +54,10 @@ func (c *Channel) measurePull() {
 }
 
 // upToDate reports whether keepers or neighbours keep the member so. The status goes by it.
-func (c *Channel) upToDate() bool { return c.assuredByKeepers() || c.assuredByNeighbours() }
+func (c *Channel) upToDate() bool {
+	starved := c.fed && c.client.Lag(c.now()) > longestFedLag
+	return c.assuredByKeepers() || c.assuredByNeighbours() && !starved
+}
 
 func (c *Channel) assuredByKeepers() bool {
 	return c.client != nil && c.client.Assured() && !c.client.LacksUnkept() && !c.choosingStart() && !c.rejudging() &&
