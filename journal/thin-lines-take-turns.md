@@ -31,6 +31,8 @@ A late margin of 800 ms made one long wake quicker (23 s against 27), and runs s
 ## Links
 
 A node with over 16 kept channels no longer links for staying open. The first plan was to link in those channels that show life. But a link to a keeper brings nothing that the session does not, once keepers pass on ephemeral messages in small channels too.
+That was undone for channels with an introducer: [an author who has lost the keepers](bugs/many-channels-ignore-an-author.md) looks for members there, and only a member of the mesh is registered.
+A mesh that registers and dials no keeper would serve both ends, and is not built.
 Nodes with few channels still link after 20 s. That is how members without an introducer learn each other's addresses, and it costs them little.
 
 ## Under overload

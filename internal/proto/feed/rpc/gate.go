@@ -100,14 +100,14 @@ func (g *Gate) Many() bool { return g.awake > fewChannels }
 // applies reports whether it has enough of them awake that any might have to wait.
 func (g *Gate) applies() bool { return g != nil && g.awake > leastWidth }
 
-// idle reports whether no channel has a turn, or waits for one.
-func (g *Gate) idle() bool { return g.inside == 0 && !g.backlogged() }
+// Idle reports whether no channel has a turn, or waits for one.
+func (g *Gate) Idle() bool { return g.inside == 0 && !g.backlogged() }
 
 func (g *Gate) backlogged() bool { return len(g.waiting) > 0 }
 
 // Delay returns how long packets should be taken to wait on the line, while turns run on one that has proved thin.
 func (g *Gate) Delay() time.Duration {
-	if g.Place.Width == 0 || g.idle() {
+	if g.Place.Width == 0 || g.Idle() {
 		return 0
 	}
 	return thinDelay
@@ -306,7 +306,7 @@ func (v *Client) tickTurn(now mono.Time) {
 	for len(g.lap) > 0 && g.lap[0].turn.beganAt == 0 {
 		g.Place.After, g.lap = g.lap[0].channel, g.lap[1:]
 	}
-	if g.idle() { // the next lap may be on another line
+	if g.Idle() { // the next lap may be on another line
 		g.Place.After, g.lapped, g.width, g.wasLate = wire.ChannelID{}, false, 0, false
 	}
 }
