@@ -3,7 +3,10 @@ package engine
 import "kestrel.example/skein/internal/base/mono"
 
 // IsWitness reports whether more than a timer has shown the member to be up to date, or it has long been in touch.
-func (c *Channel) IsWitness(now mono.Time) bool { return c.syncer.Witness(now) }
+// Links to keepers alone show nothing: two keepers would end its Sync themselves, and one may be cut off from the other two.
+func (c *Channel) IsWitness(now mono.Time) bool {
+	return c.syncer.Witness(now) && (c.client == nil || c.AmongMembersSince() != mono.Never)
+}
 
 // LacksUnkept reports whether the member lacks a message that its keepers have named and could not take.
 func (c *Channel) LacksUnkept() bool { return c.client != nil && c.client.LacksUnkept() }
