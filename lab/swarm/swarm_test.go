@@ -186,6 +186,18 @@ func freePorts(t *testing.T, count uint16) uint16 {
 	return port - count
 }
 
+// awaitPorts waits until a slice's closed sockets are gone. A child that another slice of this process is starting holds copies until its exec.
+func awaitPorts(slice Slice, count uint16) {
+	for port, began := slice.Port, time.Now(); port < slice.Port+count && time.Since(began) < 5*time.Second; {
+		socket, _, err := rawudp.Listen(netip.AddrPortFrom(slice.Hosts[slice.Index], port))
+		if err == nil && socket.Close() == nil {
+			port++
+		} else {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
 func TestSlicesAreJudgedTogetherAfterOneWasRestarted(t *testing.T) {
 	t.Parallel()
 	s, all := small(t, "10s"), loopbackSlices(t, 0, 3)
@@ -197,6 +209,7 @@ func TestSlicesAreJudgedTogetherAfterOneWasRestarted(t *testing.T) {
 			if RunSlice(ctx, c) == nil {
 				t.Error("a slice that was cut short reported success")
 			}
+			awaitPorts(slice, 3)
 		}
 		return RunSlice(t.Context(), c)
 	})...); err != nil {
