@@ -23,3 +23,11 @@ func TestSeedInWhichAKeeperTakesANewcomersWordOnBans(t *testing.T) {
 	_, err := Drawing{Size: 1, MockCiphers: true, Overrun: true, Owned: true, Previews: true}.Try(t.Context(), 176002153)
 	unmet.Bound(t, err == nil, "a keeper serves against a kept ban for over 5 s: %.200v", err)
 }
+
+// After a skip and a failed commit, reads fail while the member logs its own messages again. The first stay parked, and later ones go in.
+func TestSeedInWhichOwnMessagesOvertakeEachOtherAfterASkip(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	_, err := Drawing{Size: 1, MockCiphers: true, Overrun: true, Previews: true, Tunnels: true}.Try(t.Context(), 179000264)
+	unmet.Bound(t, err == nil, "own messages enter the log out of order: %.300v", err)
+}
