@@ -31,3 +31,11 @@ func TestSeedInWhichOwnMessagesOvertakeEachOtherAfterASkip(t *testing.T) {
 	_, err := Drawing{Size: 1, MockCiphers: true, Overrun: true, Previews: true, Tunnels: true}.Try(t.Context(), 179000264)
 	unmet.Bound(t, err == nil, "own messages enter the log out of order: %.300v", err)
 }
+
+// A post is redacted that no seat holds any more, so none names it to the mirror.
+func TestSeedInWhichAMirrorKeepsARedactedTextThatNoSeatHolds(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	_, err := Drawing{Size: 1, MockCiphers: true, Attached: true, Brief: true, Mirrors: true, Ill: true}.Try(t.Context(), 176003328)
+	unmet.Bound(t, err == nil, "a mirror has a redacted text for over 3 s: %.200v", err)
+}
