@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nobody has a limit. Ann and Cay hold 600 confirmed lines. Dan joins for all history while only Bob, who has joined from now, is online, so his node gives the lines up by itself. Ann and Cay then leave, and come online to hand over.
+"""Nobody has a limit. Ann and Cay hold 600 confirmed lines. Dan joins for all history, with GiveUpAfter, while only Bob, who has joined from now, is online, so his node gives the lines up by itself. Ann and Cay then leave, and come online to hand over.
 Right (S9, B4, retention.md: a member asks each new neighbour for what it has given up automatically): they keep their copies until Dan has the lines. With `control` they leave once he has."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -15,7 +15,7 @@ def case(net):
     assert until(lambda: not ann.status()["outbox"], 20), "the lines were not confirmed"
     ids = set(ann.ids())
     lacks, copies = lambda: len(ids - set(dan.ids())), lambda: sum(bool(n.ok("GET", "/v1/node")["leaving"]) for n in (ann, cay))
-    tell("sleep", ann, cay), sleep(1), dan.join(bob)
+    tell("sleep", ann, cay), sleep(1), dan.join(bob, give_up_after_seconds=5)
     assert until(lambda: dan.status()["gaps"], 75), "Dan gave nothing up: " + dan.brief()
     sleep(max(3, began + 65 - now()))  # leavers believe an introducer only after its first minute
     if "control" in sys.argv:

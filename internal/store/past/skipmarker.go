@@ -1,6 +1,7 @@
 package past
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -341,7 +342,11 @@ func (v *SkipMarkers) Plan() *SkipMarkerJob {
 	if borrows {
 		job.borrowed, job.skipped, job.start = next.Borrowed.Append(nil), CutData(next.SkippedCut), CutData(next.StartCut)
 	}
-	job.removesSkipped = v.SkippedCut != nil && next.SkippedCut == nil
+	// A new cut may cover messages under an earlier skip. Those are not skipped until the new gaps are on disk too.
+	if job.borrowed != nil && job.skipped == nil && v.SkipUnder > 1 {
+		job.skipped = CutData(cmp.Or(v.SkippedCut, &v.Borrowed))
+	}
+	job.removesSkipped = next.SkippedCut == nil && (v.SkippedCut != nil || job.skipped != nil)
 	return job
 }
 
@@ -359,10 +364,6 @@ func (j *SkipMarkerJob) Run(d framed.Dir) error {
 		if err := smallfile.Write(d.FS, d.Join(SkippedName), j.skipped); err != nil {
 			return err
 		}
-	} else if j.removesSkipped {
-		if err := framed.Remove(d.FS, d.Join(SkippedName)); err != nil {
-			return err
-		}
 	}
 	if j.borrowed != nil {
 		if err := smallfile.Write(d.FS, d.Join(BorrowedName), j.borrowed); err != nil {
@@ -370,7 +371,13 @@ func (j *SkipMarkerJob) Run(d framed.Dir) error {
 		}
 	}
 	j.begun = true
-	return skipStateFiles.Write(d, j.skipState)
+	if err := skipStateFiles.Write(d, j.skipState); err != nil || !j.removesSkipped {
+		return err
+	}
+	if err := framed.Remove(d.FS, d.Join(SkippedName)); err != nil {
+		return err
+	}
+	return d.FS.SyncDir(d.Path)
 }
 
 // Finish takes what became of the commit that had the job. One that failed may have stored its skip markers all the same. The next must undo
