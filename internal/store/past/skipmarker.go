@@ -172,12 +172,7 @@ func (v *skipState) Add(w SkipMarker) (gaps []wire.ID) {
 	}
 	v.Gaps, v.Skipped = append(v.Gaps, gaps...), v.Skipped+uint64(len(gaps))
 	v.boundGaps()
-	if w.SkipUnder > 0 {
-		v.SkippedCut = nil
-	} else if v.SkippedCut == nil && v.SkipUnder > 1 && w.Cut.Top() > 0 {
-		before := v.Borrowed.Clone()
-		v.SkippedCut = &before
-	}
+	v.SkippedCut = v.skippedCutAfter(w)
 	if v.StartCut == nil && v.Start > 0 && (w.SkipUnder == 0 || w.Reason.OfSkip()) && w.borrows() {
 		before := v.Borrowed.Clone()
 		v.StartCut = &before
@@ -190,6 +185,26 @@ func (v *skipState) Add(w SkipMarker) (gaps []wire.ID) {
 		v.shed(w.Gaps, w.Came)
 	}
 	return gaps
+}
+
+// skippedCutAfter returns the SkippedCut once w is in effect. A skip adds only its own cut. The rest of the borrowed one may be
+// left from a skip that a crash has cut short, and no gap stands for that.
+func (v *skipState) skippedCutAfter(w SkipMarker) *cut.Cut {
+	var next cut.Cut
+	switch {
+	case w.Reason == SkippedAhead && w.SkipUnder > 0 && v.SkippedCut != nil:
+		next = v.SkippedCut.Clone()
+		next.Merge(w.Cut)
+	case w.Reason == SkippedAhead && w.SkipUnder > 0 && v.SkipUnder <= 1 && v.Borrowed.Top() > 0:
+		next = w.Cut.Clone()
+	case w.SkipUnder > 0:
+		return nil
+	case v.SkippedCut == nil && v.SkipUnder > 1 && w.borrows():
+		next = v.Borrowed.Clone()
+	default:
+		return v.SkippedCut
+	}
+	return &next
 }
 
 // shed drops an eighth of the IDs: the highest that are filled, and then the lowest but for those to keep. One of these that is
