@@ -154,7 +154,8 @@ func (c *Channel) ownUnderSkip() *wire.Bundle {
 		if b.ID.Height >= c.store.SkipState().SkipUnder {
 			break
 		}
-		if !c.holds(b.ID) && slices.ContainsFunc(c.store.Gaps(), c.store.SkippedOver) {
+		refused := c.graph.Holds(b.ID) && c.watermark.IgnoresCites(b) // it waits for nothing but the disk
+		if (refused || !c.holds(b.ID)) && slices.ContainsFunc(c.store.Gaps(), c.store.SkippedOver) {
 			return b
 		}
 	}
