@@ -56,6 +56,12 @@ func TestASkipTakesNothingOverFromOneThatWasCutShort(t *testing.T) {
 	if s.InSkipped(low) || open(t, crashed.Clone(), 3).InSkipped(low) {
 		t.Error("the message counts as skipped, and no gap stands for it")
 	}
+	failSkipState(crashed)
+	_ = skip(s, SkipMarker{Reason: SkippedAhead, Gaps: []wire.ID{{Height: 20}}, Cut: torn, Floor: 21, SkipUnder: 21})
+	crashed.SetHook(nil)
+	if open(t, crashed.Clone(), 4).InSkipped(low) {
+		t.Error("it does once a further skip has been cut short")
+	}
 }
 
 // failSkipState fails the second of a skip's writes.

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -331,6 +332,8 @@ type SkipMarkerJob struct {
 	count                               int
 	skipState, borrowed, skipped, start []byte
 	removesSkipped                      bool
+	// skippedLast, unless nil, replaces skipped once the rest is written.
+	skippedLast []byte
 	// listed is the Listed that the job has cleared. Begun is true once it may have changed the file of the IDs.
 	listed, begun bool
 }
@@ -358,8 +361,10 @@ func (v *SkipMarkers) Plan() *SkipMarkerJob {
 		job.borrowed, job.skipped, job.start = next.Borrowed.Append(nil), CutData(next.SkippedCut), CutData(next.StartCut)
 	}
 	// A new cut may cover messages under an earlier skip. Those are not skipped until the new gaps are on disk too.
-	if job.borrowed != nil && job.skipped == nil && v.SkipUnder > 1 {
-		job.skipped = CutData(cmp.Or(v.SkippedCut, &v.Borrowed))
+	if final := job.skipped; job.borrowed != nil && v.SkipUnder > 1 {
+		if job.skipped = CutData(cmp.Or(v.SkippedCut, &v.Borrowed)); !bytes.Equal(job.skipped, final) {
+			job.skippedLast = final
+		}
 	}
 	job.removesSkipped = next.SkippedCut == nil && (v.SkippedCut != nil || job.skipped != nil)
 	return job
@@ -386,8 +391,14 @@ func (j *SkipMarkerJob) Run(d framed.Dir) error {
 		}
 	}
 	j.begun = true
-	if err := skipStateFiles.Write(d, j.skipState); err != nil || !j.removesSkipped {
+	if err := skipStateFiles.Write(d, j.skipState); err != nil {
 		return err
+	}
+	if j.skippedLast != nil {
+		return smallfile.Write(d.FS, d.Join(SkippedName), j.skippedLast)
+	}
+	if !j.removesSkipped {
+		return nil
 	}
 	if err := framed.Remove(d.FS, d.Join(SkippedName)); err != nil {
 		return err
