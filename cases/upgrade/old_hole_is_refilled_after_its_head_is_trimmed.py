@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""All run release 0fe3b940, whose program SKEIN_OLD names. Dan keeps 1 MiB, gives up 40 lines by himself, and then takes line 30 alone from a laggard, with no gap for what it cites.
+"""SKEIN SEVENTH_RELEASE. All run that release. Dan keeps 1 MiB, gives up 40 lines by himself, and then takes line 30 alone from a laggard, with no gap for what it cites.
 The channel goes on, so that he trims line 30. He upgrades and lifts his limit, beside members that have everything.
-Right (CHANGELOG: an existing folder is searched for such holes once, and refills them if a holder is left): he gets all the lines. With `control` he upgrades before he has trimmed line 30."""
+Right (docs/retention.md: a member asks for what it lacks when its limit is raised): he gets all the lines. With `control` he upgrades before he has trimmed line 30."""
 import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
@@ -9,7 +9,7 @@ from rig import *
 
 
 def case(net):
-    new, net.binary = net.binary, os.environ["SKEIN_OLD"]
+    new, net.binary = net.binary, os.path.abspath(sys.argv[2])
     intro, (ann, eve, dan, bob), had = Node(net), [Node(net).start() for _ in range(4)], set()
     net.inside(intro.ns, lambda: subprocess.Popen([net.binary, "introducer", "--listen", intro.ip + ":7400"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     tell = lambda verb, *nodes: [n.ok("POST", "/v1/node/" + verb) for n in nodes]
