@@ -29,7 +29,9 @@ func TestSeedInWhichOwnMessagesOvertakeEachOtherAfterASkip(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	_, err := Drawing{Size: 1, MockCiphers: true, Overrun: true, Previews: true, Tunnels: true}.Try(t.Context(), 179000264)
-	unmet.Bound(t, err == nil, "own messages enter the log out of order: %.300v", err)
+	if err != nil {
+		t.Errorf("%.300v", err)
+	}
 }
 
 // A post is redacted that no seat holds any more, so none names it to the mirror.
