@@ -34,6 +34,9 @@ I ran only one case, the first in the table. All other verdicts come from readin
 
 The other changes are renames, new methods of mocks, import paths and additions.
 
+A second model read the later changes, up to 4eebbec0, and found none weaker. They are a new set-up of `leaving/waits_for_refill_of_a_gap`, a wait for closed sockets in a test of the lab, and the simulator's record of a trimmed mention's push.
+It noted that the last takes any failed look-up for a trimmed message, and should take only that error.
+
 ## The manual
 
 `docs/promises.md` and the README are unchanged.

@@ -67,3 +67,15 @@ So that trial found nothing of its own, and was too short to show that there is 
 | 178000068 `--size 2 --brief --previews --mentions` | A trimmed mention seems never to be pushed. | The simulated push service dropped it. Mended. | Fails |
 
 `lab/sim/openseeds_test.go` and `lab/sim/crowded_test.go` run five of those seeds as expected failures. `fuzz --seed N` draws the flags of a seed from 173000000, 176000000, 177000000 or 179000000 by itself.
+
+## The end of the sweeps
+
+They ended at 6,325 fresh mixed seeds on twelve commits, of which 23 failed. Seed 179000264 is fixed, and is a test. The last two commits had 2 failures in 675 seeds, and none in 225.
+
+Three failures were not traced, and must not be taken for fixed:
+
+| Seed | What is known |
+| --- | --- |
+| 7500098 `--attached --brief --previews --tunnels` | 30 messages stayed unconfirmed after three keepers were wiped. It passed at 43d36363, failed later, and passes at 4eebbec0 with no fix aimed at it. |
+| 140700091 `--previews --sparse` | A phone that waited at a reported missing message failed the check of progress, which may be the judge's fault. It passes at 4eebbec0 too. |
+| 176001575 to 176001599, at 41d6a32b | This batch had not ended after 13 minutes of CPU. |
