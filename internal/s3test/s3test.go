@@ -53,20 +53,16 @@ func Start(t testing.TB) Server {
 		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}
 	var s Server
-	var reserved []net.Listener
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener := Must(net.Listen("tcp", Loopback))
-		reserved = append(reserved, listener)
-		args = append(args, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
-		s.Origin = "http://" + listener.Addr().String() // the last is S3's
-	}
-	for _, listener := range reserved {
-		Check(listener.Close())
+	flags := []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"}
+	ports := leasePorts(t, len(flags))
+	for i, flag := range flags {
+		args = append(args, fmt.Sprintf("-%s=%d", flag, ports[i]))
+		s.Origin = fmt.Sprint("http://127.0.0.1:", ports[i]) // the last is S3's
 	}
 	s.Bucket = s.Origin + "/chat"
 	t.Cleanup(func() {
-		for _, listener := range reserved { // it puts a Unix socket for each gRPC port in /tmp, whatever its flags say
-			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%d.sock", listener.Addr().(*net.TCPAddr).Port))
+		for _, port := range ports { // it puts a Unix socket for each gRPC port in /tmp, whatever its flags say
+			sockets, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-grpc-%d.sock", port))
 			for _, socket := range sockets {
 				_ = os.Remove(socket)
 			}
@@ -80,12 +76,35 @@ func StartMinIO(t testing.TB) Server {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("this needs minio, which .ci/run installs")
 	}
-	reserved := Must(net.Listen("tcp", Loopback))
-	Check(reserved.Close())
-	dir, origin := t.TempDir(), "http://"+reserved.Addr().String()
-	server := exec.Command("minio", "server", "--quiet", "--address", reserved.Addr().String(), "--certs-dir", "certs", "data")
+	address := fmt.Sprint("127.0.0.1:", leasePorts(t, 1)[0])
+	dir, origin := t.TempDir(), "http://"+address
+	server := exec.Command("minio", "server", "--quiet", "--address", address, "--certs-dir", "certs", "data")
 	server.Env = []string{"MINIO_ROOT_USER=" + AccessKey, "MINIO_ROOT_PASSWORD=" + SecretKey, "MINIO_BROWSER=off", "MINIO_UPDATE=off", "HOME=" + dir}
 	return Server{Origin: origin, Bucket: origin + "/chat"}.run(t, dir, server)
+}
+
+// leasePorts returns up to 15 free ports below those that the system gives to outgoing connections, which could take one before the
+// server listens on it. The test holds the first port of their block, so that no other test takes the same block.
+func leasePorts(t testing.TB, count int) (ports []int) {
+	listen := func(port int) (net.Listener, error) { return net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)) }
+	for block := 30_000; block < 32_750; block += 16 {
+		lease, err := listen(block)
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { lease.Close() })
+		for port := block + 1; port < block+16 && len(ports) < count; port++ {
+			if free, err := listen(port); err == nil {
+				ports = append(ports, port)
+				Check(free.Close())
+			}
+		}
+		if len(ports) == count {
+			return ports
+		}
+	}
+	t.Fatal("no ports are free")
+	return nil
 }
 
 // run starts a server's process, and returns once it has the bucket and a signer.
