@@ -102,7 +102,7 @@ func newWindow() window {
 // comes from busy processors. A smaller window would not shorten that delay.
 func (r *Reader) SetFloor(cells int) { r.window.floor = float64(cells) }
 
-// resume restarts the window if it has been idle.
+// resume restarts the window if it has been idle. It forgets what was measured, and keeps what the window's owner has set.
 func (w *window) resume(now mono.Time) {
 	if now.Sub(w.activeAt) > idleTime+4*w.round() {
 		growth := firstGrowth
@@ -110,7 +110,8 @@ func (w *window) resume(now mono.Time) {
 			growth = fastGrowth
 		}
 		w.loss.restart()
-		*w = window{size: max(min(max(w.size, leastWindow), restartWindow), w.floor), floor: w.floor, growth: growth, drainAt: now.Add(drainEvery), loss: w.loss}
+		size := max(min(max(w.size, leastWindow), restartWindow), w.floor)
+		*w = window{size: size, floor: w.floor, binding: w.binding, growth: growth, drainAt: now.Add(drainEvery), loss: w.loss}
 	}
 	w.activeAt = now
 }
