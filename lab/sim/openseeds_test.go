@@ -21,7 +21,9 @@ func TestSeedInWhichAKeeperTakesANewcomersWordOnBans(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	_, err := Drawing{Size: 1, MockCiphers: true, Overrun: true, Owned: true, Previews: true}.Try(t.Context(), 176002153)
-	unmet.Bound(t, err == nil, "a keeper serves against a kept ban for over 5 s: %.200v", err)
+	if err != nil {
+		t.Errorf("%.200v", err)
+	}
 }
 
 // After a skip and a failed commit, reads fail while the member logs its own messages again. The first stay parked, and later ones go in.

@@ -36,6 +36,8 @@ type peer struct {
 	overdue    bool
 	// readAt is when the last poll was sent whose report ended its feed.
 	readAt mono.Time
+	// partialAt is, for each shard, when the last such poll was sent whose report did not call its folder whole.
+	partialAt [fleet.Shards]mono.Time
 	// pollAt is when the next poll is sent. It replaces any that is still out, which cancel ends.
 	pollAt mono.Time
 	cancel func()

@@ -26,7 +26,7 @@ func (s *Seats) InformedUntil() (until [fleet.Shards]mono.Time) {
 			asOf[fleet.ShardOf(channel)] = min(asOf[fleet.ShardOf(channel)], c.since)
 		}
 		for i := range fleet.Shard(fleet.Shards) {
-			if s.shards[i].stage == ready && p.shared.has(i) && p.whole.has(i) {
+			if s.shards[i].stage == ready && p.shared.has(i) && p.wasWhole(i, asOf[i]) {
 				until[i] = max(until[i], asOf[i].Add(lease))
 			}
 		}

@@ -22,25 +22,37 @@ func (s *Seats) Informed(now mono.Time, channel wire.ChannelID) bool {
 		return false
 	}
 	// What two keepers have and this one has never had, both siblings have.
-	fresh, needed := 0, len(sh.siblings)
-	if sh.abreast || sh.stage == filling {
-		needed = 1
-	}
-	for _, p := range sh.siblings {
-		asOf := p.readAt
+	oneWillDo := sh.abreast || sh.stage >= filling
+	var asOf [fleet.Seats - 1]mono.Time
+	for j, p := range sh.siblings {
+		asOf[j] = p.readAt
 		if c := p.comparisons[channel]; c != nil {
-			if asOf = c.since; c.bars && slices.Contains(sh.sources, p) {
-				needed = len(sh.siblings)
-			}
-		}
-		if now < asOf.Add(lease) {
-			if fresh++; sh.stage == ready && p.whole.has(fleet.ShardOf(channel)) {
-				return true
+			asOf[j] = c.since
+			if c.bars && slices.Contains(sh.sources, p) {
+				oneWillDo = false
 			}
 		}
 	}
-	return fresh >= needed
+	both, one := s.heardLately(now, fleet.ShardOf(channel), asOf)
+	return both || one && oneWillDo
 }
+
+// heardLately takes the times as of which the keeper has what its siblings have. It reports whether both are within the
+// lease, and whether one is whose word counts alone. That of a newcomer or an empty folder does not, since the third keeper
+// may have kept something with its predecessor. A fenced third cannot have.
+func (s *Seats) heardLately(now mono.Time, i fleet.Shard, asOf [fleet.Seats - 1]mono.Time) (both, one bool) {
+	sh := &s.shards[i]
+	both = true
+	for j, p := range sh.siblings {
+		fresh := now < asOf[j].Add(lease)
+		both = both && fresh
+		one = one || fresh && (p.wasWhole(i, asOf[j]) || sh.cover.holds(sh))
+	}
+	return both, one
+}
+
+// wasWhole reports whether a sibling's folder was whole in a shard at the time of one of its reports, and in all since.
+func (p *peer) wasWhole(i fleet.Shard, asOf mono.Time) bool { return asOf > p.partialAt[i] }
 
 // ListHolds reports whether a channel's other keepers have shown that the list is the newest, and one of them lately.
 // A former keeper must trim too, once they have copied from it, since none of them inherits what has expired.
@@ -52,17 +64,20 @@ func (s *Seats) ListHolds(now mono.Time, channel wire.ChannelID) bool {
 }
 
 // KeepsUp reports whether the keeper has all that one of a channel's other keepers had a moment ago. Every kept message is on one
-// of any two, so it then lacks none but the newest.
+// of any two whole folders, so it then lacks none but the newest.
 func (s *Seats) KeepsUp(now mono.Time, channel wire.ChannelID) bool {
-	return s.ListHolds(now, channel) && slices.ContainsFunc(s.shards[fleet.ShardOf(channel)].siblings[:], func(p *peer) bool {
-		if p == nil {
-			return false
-		}
+	if !s.Seated(channel) || !s.ListHolds(now, channel) {
+		return false
+	}
+	var asOf [fleet.Seats - 1]mono.Time
+	for j, p := range s.shards[fleet.ShardOf(channel)].siblings {
+		asOf[j] = p.readAt
 		if d := p.debts[channel]; d != nil {
-			return now < d.since.Add(lease)
+			asOf[j] = d.since
 		}
-		return now < p.readAt.Add(lease)
-	})
+	}
+	both, one := s.heardLately(now, fleet.ShardOf(channel), asOf)
+	return both || one
 }
 
 // Slept says that so much time has passed which the clock has not counted, as in a suspended machine.
@@ -113,6 +128,9 @@ func (s *Seats) lagging() (set shardSet) {
 func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
 	p.readAt = sentAt
 	for i := range fleet.Shard(fleet.Shards) {
+		if !p.whole.has(i) {
+			p.partialAt[i] = sentAt
+		}
 		if sh := &s.shards[i]; p.shared.has(i) {
 			sh.touchAt, sh.abreast = now, sh.abreast || sh.stage == ready && p.ready.has(i)
 		}
