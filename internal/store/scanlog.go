@@ -6,7 +6,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/framed"
 	"kestrel.example/skein/internal/store/logfile"
-	"kestrel.example/skein/internal/store/paged"
 )
 
 // This file reads the log in its own order, as stored bytes. Nothing here parses a bundle unless its checksum fails.
@@ -138,7 +137,10 @@ func (s *Store) appendRun(records []Stored, run []placed) []Stored {
 	records = slices.Grow(records, len(run))
 	begin := int64(run[0].Body.Offset)
 	if run[0].cached() == nil {
-		data = s.readLog(run[0].segment, begin, run[len(run)-1].Body.End())
+		data = make([]byte, run[len(run)-1].Body.End()-begin)
+		if s.readLog(run[0].segment, data, begin) != nil {
+			data = nil
+		}
 	}
 	for i := range run {
 		p := &run[i]
@@ -154,21 +156,4 @@ func (s *Store) appendRun(records []Stored, run []placed) []Stored {
 		}
 	}
 	return records
-}
-
-// readLog returns a range of a segment's file, or nil.
-func (s *Store) readLog(g *segment, begin, end int64) []byte {
-	file := g.log.File
-	if file == nil {
-		held := &s.readCache().log
-		if held.Hold(s.files(), paged.FileKey{Number: g.Number, Suffix: logfile.LogSuffix}) != nil {
-			return nil
-		}
-		file = held.File
-	}
-	data := make([]byte, end-begin)
-	if framed.ReadFull(file, data, begin) != nil {
-		return nil
-	}
-	return data
 }

@@ -14,6 +14,9 @@ const (
 	PageRoom = PageSize - 4
 	// cachedPages holds the paths of a few searches, so that nearby lookups read nothing.
 	cachedPages = 31
+	// heldFiles is how many files stay open for reading. A branch that was written offline has low heights and is spread over
+	// many segments, so look-ups by ID go back and forth between files. Opening one costs as much as ten reads.
+	heldFiles = 16
 	// writtenPages go in one write. More would raise the peak of a small node's memory each time that it seals.
 	writtenPages = 32
 )
@@ -60,9 +63,9 @@ func (w *Writer) Flush() error {
 	return w.File.Append(pending, nil)
 }
 
-// Cache holds one open file, and some pages and results of searches. The zero value is ready.
+// Cache holds some open files, and some pages and results of searches. The zero value is ready.
 type Cache struct {
-	last         Handle
+	files        Handles
 	pages        [cachedPages]*cachedPage
 	searchCaches searchCaches
 }
@@ -72,8 +75,8 @@ func (c *Cache) Reader(d framed.Dir, file File) Reader {
 	return Reader{dir: d, cache: c, file: file}
 }
 
-// Close closes the open file. The cache can still be used.
-func (c *Cache) Close() { c.last.Close() }
+// Close closes the open files. The cache can still be used.
+func (c *Cache) Close() { c.files.Close() }
 
 // DropPages forgets the pages, and keeps what searches have learnt.
 func (c *Cache) DropPages() { clear(c.pages[:]) }
@@ -118,6 +121,25 @@ func (h *Handle) Hold(d framed.Dir, key FileKey) error {
 		*h = Handle{key, file}
 	}
 	return nil
+}
+
+// Handles holds some of the files that were read last. The zero value holds none.
+type Handles [heldFiles]Handle
+
+func (all *Handles) of(key FileKey) *Handle { return &all[key.Number%heldFiles] }
+
+// Open returns a file, which stays open until the next call of Open or Close at least.
+func (all *Handles) Open(d framed.Dir, key FileKey) (disk.File, error) {
+	h := all.of(key)
+	err := h.Hold(d, key)
+	return h.File, err
+}
+
+// Close closes the files. The handles can still be used.
+func (all *Handles) Close() {
+	for i := range all {
+		all[i].Close()
+	}
 }
 
 // ReadPage reads a page and checks it.
@@ -165,9 +187,9 @@ func (x *Reader) page(number int) ([]byte, error) {
 	p := *slot
 	if p.file != x.file || p.number != number {
 		p.file = File{}
-		err := x.cache.last.Hold(x.dir, x.file.FileKey)
+		file, err := x.cache.files.Open(x.dir, x.file.FileKey)
 		if err == nil {
-			err = ReadPage(x.cache.last.File, p.data[:], number, x.file.Chain)
+			err = ReadPage(file, p.data[:], number, x.file.Chain)
 		}
 		if err != nil {
 			return nil, err
@@ -191,7 +213,7 @@ func (x *Reader) Row(a Array, i int) []byte {
 
 // EndsBefore reports whether a read has failed because the file ends where an array would begin.
 func (x *Reader) EndsBefore(a Array) bool {
-	h := &x.cache.last
+	h := x.cache.files.of(x.file.FileKey)
 	return x.Err != nil && h.key == x.file.FileKey && h.File.Size() == int64(a.FirstPage)*PageSize
 }
 

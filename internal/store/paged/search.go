@@ -14,9 +14,6 @@ const (
 	searchCacheBytes = 640 << 10
 	// searchCacheOverhead is about what a cache takes beyond its firsts and its filter.
 	searchCacheOverhead = 160
-	// maxFiltered is the most IDs that get a filter, which then takes 8 KiB. A larger array spans so much
-	// history that few of them share a height. Posts have no heights to go by, so every array of those may get one.
-	maxFiltered = 4096
 )
 
 // searchCache is what searches have learnt of one sorted array. Each row starts with its key, an ID or a post, which ends in a hash.
@@ -24,9 +21,9 @@ type searchCache struct {
 	// firsts holds the first eight bytes of each page, or 0 if no search has read it. With them a search
 	// reads one page, and not one for each of its steps.
 	firsts []uint64
-	// filter is made once the searches have cost as much as making it does.
-	filter   wire.Filter
-	searches int
+	// filter is made once the searches that found nothing have cost as much as making it does.
+	filter wire.Filter
+	misses int
 }
 
 // searchCaches holds the caches that have been made since they last outgrew searchCacheBytes.
@@ -56,32 +53,34 @@ func (g *searchCaches) of(file File, a Array) *searchCache {
 
 // Search returns the row that starts with k, or nil.
 func (x *Reader) Search(a Array, k *wire.ID) []byte {
-	_, row := x.searchRows(a, AppendFixedID(make([]byte, 0, IDSize), k), a.Rows <= maxFiltered)
+	_, row := x.searchRows(a, AppendFixedID(make([]byte, 0, IDSize), k))
 	return row
 }
 
 // SearchPost returns the first row that starts with post and its rank, or nil.
 // A post's first bytes will do, if all searches of the array give as many.
 func (x *Reader) SearchPost(a Array, post []byte) (rank int, row []byte) {
-	return x.searchRows(a, post, true)
+	return x.searchRows(a, post)
 }
 
-func (x *Reader) searchRows(a Array, key []byte, filtered bool) (rank int, row []byte) {
+func (x *Reader) searchRows(a Array, key []byte) (rank int, row []byte) {
 	if a.Rows == 0 {
 		return 0, nil
 	}
 	caches := &x.cache.searchCaches
 	g := caches.of(x.file, a)
-	g.searches++
-	if g.searches == len(g.firsts)+1 && filtered {
-		g.filter = x.filter(a, len(key))
-		caches.bytes += 2 * a.Rows
-	}
 	if g.filter != nil && !g.filter.MayHold(filterKey(key)) {
 		return 0, nil
 	}
 	rank = x.locate(a, g.firsts, key)
-	return rank, x.RowWith(a, rank, key)
+	if row = x.RowWith(a, rank, key); row != nil {
+		return rank, row
+	}
+	if g.misses++; g.misses == len(g.firsts)+1 {
+		g.filter = x.filter(a, len(key))
+		caches.bytes += 2 * a.Rows
+	}
+	return rank, nil
 }
 
 // RowWith returns the row of that rank if it starts with key, and otherwise nil.

@@ -65,4 +65,5 @@ func (g *Graph) Rejudge() {
 	for _, p := range g.parked {
 		p.void = g.Gate.Void(g.parse(p))
 	}
+	g.ReviewNews()
 }

@@ -67,6 +67,7 @@ type Graph struct {
 
 	parked   map[wire.ID]*parked
 	waiting  map[wire.ID][]*parked  // by what they wait for
+	gaps     idSet                  // the keys of waiting that are not parked
 	unpassed map[wire.Key][]*parked // lacking only a pass, by its author
 	ready    []*parked              // to be looked at again, oldest first; they stay while the log fails
 	held     []*parked              // lacking nothing, and waiting for Release
@@ -175,6 +176,7 @@ func (g *Graph) watch(p *parked, lacks []wire.ID) {
 	p.watched, p.lacks = lacks, len(lacks)
 	for _, id := range lacks {
 		if g.waiting[id] = append(g.waiting[id], p); g.parked[id] == nil {
+			g.gaps.add(id)
 			g.Opened = append(g.Opened, Gap{ID: id, Of: p.ID, Source: p.Source})
 		}
 	}
@@ -279,7 +281,7 @@ func (g *Graph) parse(p *parked) *wire.Bundle {
 
 // Recheck releases what waits for IDs that have become satisfied without an Append.
 func (g *Graph) Recheck() error {
-	for _, id := range g.Gaps() {
+	for _, id := range ascending(g.waiting) {
 		if g.log.Satisfied(id) {
 			g.resolve(id)
 		}
@@ -320,12 +322,17 @@ func (g *Graph) resolve(id wire.ID) {
 	if !ok {
 		return
 	}
-	delete(g.waiting, id)
+	g.stopWaiting(id)
 	for _, p := range waiters {
 		if p.lacks--; p.lacks == 0 {
 			g.ready = append(g.ready, p)
 		}
 	}
+}
+
+func (g *Graph) stopWaiting(id wire.ID) {
+	delete(g.waiting, id)
+	g.gaps.remove(id)
 }
 
 // Drain delivers every parked message under a height that can be, whether it came late or in one bundle with others.

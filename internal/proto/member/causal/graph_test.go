@@ -94,6 +94,11 @@ func (m *member) opened() (ids []wire.ID) {
 func (m *member) checkAtRest() {
 	m.opened()
 	gaps := m.graph.Gaps()
+	for _, gap := range gaps {
+		if !m.graph.Awaits(gap) || m.graph.Holds(gap) {
+			m.Fatalf("%v is no gap", gap)
+		}
+	}
 	for id, b := range m.held {
 		lacks := m.lacks(b)
 		if len(lacks) == 0 && !m.has[id] || len(lacks) > 0 && m.graph.Parked(id) == nil {

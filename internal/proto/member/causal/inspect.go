@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -70,9 +69,8 @@ func (g *Graph) Waiter(id wire.ID) Gap {
 }
 
 // Gaps returns all that parked bundles wait for and is not parked itself, in ascending order.
-func (g *Graph) Gaps() []wire.ID {
-	return slices.DeleteFunc(ascending(g.waiting), func(id wire.ID) bool { return g.parked[id] != nil && !g.log.Satisfied(id) })
-}
+// It is called for nearly every packet, so its cost does not depend on how much is parked.
+func (g *Graph) Gaps() []wire.ID { return g.gaps.list() }
 
 // ascending returns a map's keys in order. A question to the log may read the disk, so none is asked in a map's order.
 func ascending[V any](m map[wire.ID]V) []wire.ID {
@@ -126,29 +124,6 @@ func (g *Graph) Messages() int {
 	return len(g.copies) - len(delivered)
 }
 
-// ParkedSince returns when the oldest parked bundle came that has a message which the log lacks, or Never.
-func (g *Graph) ParkedSince() mono.Time {
-	since := mono.Never
-	for i := range g.accounts {
-		for _, p := range slices.Backward(g.accounts[i].parked) { // the oldest tend to be last, which spares look-ups
-			if p.At < since && g.holdsNews(p) {
-				since = p.At
-			}
-		}
-	}
-	return since
-}
-
-// HoldsBack reports whether a message that the log lacks has been parked since a time.
-func (g *Graph) HoldsBack(since mono.Time) bool {
-	for i := range g.accounts {
-		if slices.ContainsFunc(g.accounts[i].parked, func(p *parked) bool { return p.At <= since && g.holdsNews(p) }) {
-			return true
-		}
-	}
-	return false
-}
-
 // Blocked returns up to limit of the parked messages under a height that the log lacks, lowest first.
 func (g *Graph) Blocked(under uint64, limit int) []*wire.Message {
 	return g.blocked(under, limit, true)
@@ -189,11 +164,6 @@ func (p *parked) messageIDs() []wire.ID {
 // Blocks reports whether a message that the log lacks, or one of the bundles wanted, waits for id, however indirectly.
 func (g *Graph) Blocks(id wire.ID, wanted ...wire.ID) bool {
 	return slices.ContainsFunc(g.behind(id), func(p *parked) bool { return g.holdsNews(p) || slices.Contains(wanted, p.ID) })
-}
-
-// holdsNews reports whether p has a message that the log lacks, and is not void.
-func (g *Graph) holdsNews(p *parked) bool {
-	return !p.void && slices.ContainsFunc(p.messageIDs(), func(id wire.ID) bool { return !g.log.Has(id) })
 }
 
 // Abandon drops the bundles that wait for id, however indirectly.

@@ -24,6 +24,7 @@ type parked struct {
 	// author is whose pass it waits for, or nil.
 	author       *wire.Key
 	void         bool
+	news         news
 	ranked.Place // in its account
 }
 
@@ -48,6 +49,8 @@ type buffer struct {
 	accounts     []account // by source, from Own up
 	// copies counts the parked bundles that hold each message, by the prefix of its ID.
 	copies map[uint64]int32
+	// byAge holds the parked bundles that may hold news.
+	byAge ranked.Queue[*news]
 	// grown is true if the maps have held over keptRoom bundles.
 	grown bool
 }
@@ -68,7 +71,10 @@ func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 	}
 	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages), void: g.Gate.Void(b)}
 	g.parked[b.ID] = p
+	g.gaps.remove(b.ID)
 	g.accounts[p.Source-Own].parked.Set(p)
+	p.news.of = p
+	g.byAge.Set(&p.news)
 	g.charge(p, 1)
 	g.grown = g.grown || len(g.parked) > keptRoom
 	return p
@@ -76,10 +82,14 @@ func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 
 func (g *Graph) unpark(p *parked) {
 	delete(g.parked, p.ID)
+	if g.Awaits(p.ID) {
+		g.gaps.add(p.ID)
+	}
 	g.accounts[p.Source-Own].parked.Remove(p)
+	g.byAge.Remove(&p.news)
 	g.charge(p, -1)
 	if g.grown && len(g.parked) == 0 && len(g.waiting) == 0 { // a map never gives back its room
-		g.parked, g.waiting, g.copies, g.accounts, g.grown = nil, nil, nil, nil, false
+		g.parked, g.waiting, g.copies, g.accounts, g.byAge, g.gaps, g.grown = nil, nil, nil, nil, nil, idSet{}, false
 	}
 }
 
@@ -120,7 +130,7 @@ func (g *Graph) drop(p *parked) {
 		if rest := slices.DeleteFunc(g.waiting[id], same); len(rest) > 0 {
 			g.waiting[id] = rest
 		} else {
-			delete(g.waiting, id)
+			g.stopWaiting(id)
 		}
 	}
 }
