@@ -144,6 +144,8 @@ var channelFigures = []figure[skein.Status]{
 		func(s skein.Status) float64 { return float64(s.Counters.OverQuota) }},
 	{"skein_channel_throttled_total", "Messages turned away for now, because their author was over its limit.",
 		func(s skein.Status) float64 { return float64(s.Counters.Throttled) }},
+	{"skein_channel_packed_twice_total", "At a keeper, messages that came in a keeper's bundle although the log had them already.",
+		func(s skein.Status) float64 { return float64(s.Counters.PackedTwice) }},
 	{"skein_channel_outbox_lost_total", "Saved messages that disk damage destroyed before they were confirmed.",
 		func(s skein.Status) float64 { return float64(s.Counters.OutboxLost) }},
 }

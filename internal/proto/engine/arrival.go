@@ -88,12 +88,18 @@ func (c *Channel) admits(a fetch.Arrival) bool {
 	if a.History && (!firstHand || len(c.peers()) <= fewNeighbours) {
 		return true
 	}
-	if firstHand && c.authors.Over(now, b) {
+	if firstHand && c.overLimit(b) {
 		c.counters.Throttled++
 		return false
 	}
 	c.authors.Charge(now, b)
 	return true
+}
+
+// overLimit reports whether the publisher of b has used up its limit. A seat has none: it holds each of its clients to theirs,
+// and all later messages cite what it has packed, so turning that away would only make it come again.
+func (c *Channel) overLimit(b *wire.Bundle) bool {
+	return c.authors.Over(c.now(), b) && c.seatOf(b.Publisher) < 0
 }
 
 // precedesStart takes a former head that a member from now has fetched, if that is part of the history which it skips.

@@ -28,24 +28,13 @@ const (
 	crowdMemory = 5 * time.Second
 	// With nobody to spread to, packing only makes the authors wait, as long as the log has no more than fewHeads.
 	fewHeads = 24
-	// A seat takes over from a silent one once no other has packed for takeOverWait.
-	takeOverWait = 500 * time.Millisecond
-	// A keeper that is late adds lagSlack times its lag to each of these waits.
-	lagSlack = 8
-	// The packer evidently lacks a message if it has packed one that came passedBy later, or nothing for idleFor. The
-	// second seat after it waits for twice as long.
-	passedBy, idleFor = time.Second, 2 * time.Second
-	// Followers have no crew that would cover for a packer that is dead or stalls. So the next seat does, once a bundle is overdue by coverAfter.
-	coverAfter = 100 * time.Millisecond
-	// It then packs at the usual pace for up to coverFor, by when it knows whether that seat is gone.
-	coverFor = time.Second
 	// A brisk packer gathers deposits for briskWait.
 	briskWait = 40 * time.Millisecond
 	// A follower often has a session only with the seat that it watches, and a handshake with the packer would take longer than
 	// a detour. So the other seats forward its deposits after forwardStep.
 	forwardStep = 10 * time.Millisecond
-	// When an earlier seat comes back, clients take up to handOver to call it again.
-	handOver = 15 * time.Second
+	// A bundle may not cite the last until that is on disk. With a backlog, the packer looks every backlogStep whether it is.
+	backlogStep = 2 * time.Millisecond
 	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
 	forwardEvery, forwardBytes = 100 * time.Millisecond, 128 << 10
 )
@@ -69,11 +58,17 @@ type Packer struct {
 	unpacked []deposit
 	ids      map[wire.ID]bool
 	packAt   mono.Time
+	// news holds the IDs that have entered the log since the last Tick.
+	news map[wire.ID]bool
+	// backlog is true if the last bundle had no room for all that were due.
+	backlog  bool
 	deposits flow.Meter
 	// crowdedUntil is until when their rate counts as high.
 	crowdedUntil mono.Time
 	// Another node last packed one of them at othersAt. The latest that any other has packed came at othersUpTo.
 	othersAt, othersUpTo mono.Time
+	// usual is about how long the oldest deposit has lately waited here for another node's bundle.
+	usual time.Duration
 	// None is forwarded before forwardAt.
 	forwardAt mono.Time
 	// The keeper does not count as the first live seat before leadsFrom.
@@ -91,20 +86,8 @@ type deposit struct {
 	at mono.Time
 	// unshared is true if no sibling was sent it.
 	forwarded, unshared bool
-}
-
-// Turn is what decides when a keeper packs.
-type Turn struct {
-	Seat int
-	// First is true if no earlier seat is heard from, and Behind while the keeper reads what a sibling has logged.
-	First, Behind bool
-	// Carries is true if the keeper also packs deposits as the carrier, which it usually does sooner.
-	Carries bool
-	// Trip is the channel's round trip. Syncing is true while the keeper's last bundle is on its way to the disk.
-	Trip    time.Duration
-	Syncing bool
-	// Lag is by how much the keeper is late. Its siblings probably are too.
-	Lag time.Duration
+	// awaits, unless zero, is a cite that the log lacks. The others are not looked up until it has come.
+	awaits wire.ID
 }
 
 // Load is what decides whether deposits are packed at all.
@@ -130,23 +113,10 @@ func (p *Packer) Crowded(now mono.Time) bool {
 	return now < p.crowdedUntil
 }
 
-// Leads reports whether the keeper is the first live seat. Acts is true if no earlier seat is heard from just now, and lag is as in
-// a Turn. Keepers that are late hear from each other only now and then, so a short silence does not count.
-func (p *Packer) Leads(now mono.Time, acts bool, lag time.Duration) bool {
-	if !acts {
-		p.leadsFrom = now.Add(lagSlack * lag)
-	}
-	leads := acts && now >= p.leadsFrom
-	if leads {
-		p.handsOverUntil = now.Add(handOver)
-	}
-	return leads
-}
-
-// Add takes a client's messages.
+// Add takes a client's messages, which the log lacks.
 func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 	if len(p.unpacked) == 0 {
-		p.packAt, p.ids = now.Add(leastPackWait), map[wire.ID]bool{}
+		p.packAt, p.ids, p.news = now.Add(leastPackWait), map[wire.ID]bool{}, map[wire.ID]bool{}
 	}
 	if p.Followed {
 		p.packAt = min(p.packAt, now.Add(forwardStep))
@@ -156,6 +126,17 @@ func (p *Packer) Add(now mono.Time, messages []*wire.Bundle) {
 		if !p.ids[b.ID] && len(p.unpacked) < maxUnpacked {
 			p.unpacked, p.ids[b.ID] = append(p.unpacked, deposit{Bundle: b, at: now, unshared: unshared}), true
 		}
+	}
+}
+
+// Delivered takes each bundle that enters the log.
+func (p *Packer) Delivered(b *wire.Bundle) {
+	if !p.Waits() {
+		return
+	}
+	p.news[b.ID] = true
+	for _, id := range b.Contents.Messages {
+		p.news[id] = true
 	}
 }
 
@@ -176,16 +157,11 @@ func (p *Packer) Waits() bool { return len(p.unpacked) > 0 }
 // Tick publishes as many as one bundle holds, once the oldest is due. It returns those that are to be forwarded to the packer.
 func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*wire.Bundle) {
 	wait := p.gathersFor(turn)
-	if p.packAt = now.Add(wait / 4); turn.Syncing {
+	defer p.planTick(now, wait)
+	if turn.Syncing {
 		return nil
 	}
-	p.drop(func(d deposit) bool {
-		logged := channel.Logged(d.ID)
-		if logged {
-			p.othersAt, p.othersUpTo, p.coversFrom = now, max(p.othersUpTo, d.at), 0
-		}
-		return logged
-	})
+	p.takeNews(now)
 	messages, taken := p.gather(now, turn, wait, channel)
 	if len(messages) > 0 && p.hurries(turn) && !p.covers(now) {
 		p.coversFrom = now
@@ -202,6 +178,35 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 		return overdue || taken[d.ID]
 	})
 	return p.takePassedBy(now, turn)
+}
+
+func (p *Packer) planTick(now mono.Time, wait time.Duration) {
+	if p.packAt = now.Add(wait / 4); p.backlog {
+		p.packAt = now.Add(backlogStep)
+	}
+}
+
+// takeNews drops the deposits that another node has packed, and releases those that waited for what has come.
+func (p *Packer) takeNews(now mono.Time) {
+	if len(p.news) == 0 {
+		return
+	}
+	oldest := mono.Never
+	p.drop(func(d deposit) bool {
+		if p.news[d.ID] {
+			p.othersAt, p.othersUpTo, p.coversFrom, oldest = now, max(p.othersUpTo, d.at), 0, min(oldest, d.at)
+		}
+		return p.news[d.ID]
+	})
+	if oldest != mono.Never {
+		p.noteWait(now.Sub(oldest))
+	}
+	for i := range p.unpacked {
+		if d := &p.unpacked[i]; p.news[d.awaits] {
+			d.awaits = wire.ID{}
+		}
+	}
+	clear(p.news)
 }
 
 // gathersFor returns how long the oldest deposit waits for others to share its bundle.
@@ -227,19 +232,23 @@ func (p *Packer) Lacks() bool { return p.lacks }
 func (p *Packer) gather(now mono.Time, turn Turn, wait time.Duration, channel Publisher) (messages []*wire.Bundle, taken map[wire.ID]bool) {
 	taken = map[wire.ID]bool{}
 	named, bytes := map[wire.ID]bool{}, 0 // most messages cite the same heads
-	unmet := func(id wire.ID) bool { return !named[id] && !channel.Logged(id) }
-	absent := func(id wire.ID) bool { return unmet(id) && !p.ids[id] }
-	p.lacks = false
-	for _, d := range p.unpacked {
+	unmet := func(id wire.ID) bool { return !named[id] && (p.ids[id] || !channel.Logged(id)) }
+	p.lacks, p.backlog = false, false
+	for i := range p.unpacked {
+		d := &p.unpacked[i]
 		full := bytes+len(d.Raw) > wire.MaxText/2 || len(named)+1+len(d.Cites) > wire.MaxMessages
 		if full || len(messages) == 0 && (!d.forwarded || p.Followed) && now.Sub(d.at) < wait {
+			p.backlog = full && len(messages) > 0
 			break
 		}
-		if !p.isOwn(now, turn, d) {
+		if !p.isOwn(now, turn, *d) {
 			continue
 		}
-		if slices.ContainsFunc(d.Cites, unmet) {
-			p.lacks = p.lacks || slices.ContainsFunc(d.Cites, absent)
+		if d.awaits == (wire.ID{}) || named[d.awaits] {
+			d.awaits = firstOf(d.Cites, unmet)
+		}
+		if d.awaits != (wire.ID{}) {
+			p.lacks = p.lacks || !p.ids[d.awaits]
 			continue
 		}
 		for _, id := range d.Cites {
@@ -248,6 +257,14 @@ func (p *Packer) gather(now mono.Time, turn Turn, wait time.Duration, channel Pu
 		messages, taken[d.ID], named[d.ID], bytes = append(messages, d.Bundle), true, true, bytes+len(d.Raw)
 	}
 	return messages, taken
+}
+
+// firstOf returns the first ID that passes a test, or zero.
+func firstOf(ids []wire.ID, passes func(wire.ID) bool) wire.ID {
+	if at := slices.IndexFunc(ids, passes); at >= 0 {
+		return ids[at]
+	}
+	return wire.ID{}
 }
 
 // takePassedBy returns the deposits that the packer lacks and has yet to be sent, as many as one call holds.
@@ -263,34 +280,6 @@ func (p *Packer) takePassedBy(now mono.Time, turn Turn) (messages []*wire.Bundle
 		}
 	}
 	return messages
-}
-
-// passed reports whether the packer has packed a message that came well after d.
-func (p *Packer) passed(turn Turn, d deposit) bool {
-	return !turn.Behind && p.othersUpTo.Sub(d.at) > turn.patience(passedBy)
-}
-
-// patience lengthens a wait for evidence by the keeper's lag and its seat.
-func (t Turn) patience(wait time.Duration) time.Duration {
-	return time.Duration(max(1, t.Seat)) * (wait + lagSlack*t.Lag)
-}
-
-// isOwn reports whether this keeper is the one to pack a deposit.
-func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
-	slack := lagSlack * turn.Lag
-	if turn.First && (turn.Seat == 0 || turn.Carries || now.Sub(p.othersAt) >= takeOverWait+slack && now.Sub(d.at) >= slack) {
-		return true
-	}
-	wait := idleFor
-	if p.Followed {
-		wait = p.gathersFor(turn) + coverAfter
-	}
-	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(wait)
-	return idle || p.covers(now) && !turn.Behind || (d.forwarded || turn.First) && p.passed(turn, d)
-}
-
-func (p *Packer) covers(now mono.Time) bool {
-	return p.coversFrom != 0 && now.Sub(p.coversFrom) < coverFor
 }
 
 func (p *Packer) drop(goes func(deposit) bool) {

@@ -17,10 +17,20 @@ type keeper struct {
 	*holdingstest.Member
 	channelserver.Packer
 	packed, parked []*wire.Bundle
+	lookUps        int
 }
 
-func (k *keeper) Logged(id wire.ID) bool { return k.Store.Has(id) }
-func (k *keeper) Park(b *wire.Bundle)    { k.parked = append(k.parked, b) }
+func (k *keeper) Park(b *wire.Bundle) { k.parked = append(k.parked, b) }
+
+func (k *keeper) Logged(id wire.ID) bool {
+	k.lookUps++
+	return k.Store.Has(id)
+}
+
+func (k *keeper) Take(b *wire.Bundle) {
+	k.Member.Take(b)
+	k.Delivered(b)
+}
 
 func (k *keeper) Pack(messages []*wire.Bundle) bool {
 	k.packed = append(k.packed, messages...)
@@ -94,6 +104,15 @@ func (l *fleetLog) Logged(id wire.ID) bool {
 	return slices.ContainsFunc(l.packed[id], func(p packing) bool { return p.seat == l.seat || l.now.Sub(p.at) >= time.Second })
 }
 
+// tell shows the packer those of the messages that have reached the log.
+func (l *fleetLog) tell(packer *channelserver.Packer, messages []*wire.Bundle) {
+	for _, b := range messages {
+		if l.Logged(b.ID) {
+			packer.Delivered(b)
+		}
+	}
+}
+
 func (l *fleetLog) Park(*wire.Bundle) { l.parked++ }
 
 func (l *fleetLog) Pack(messages []*wire.Bundle) bool {
@@ -128,6 +147,7 @@ func TestTheFirstLiveSeatPacksABacklogOnce(t *testing.T) {
 		}
 		for ; log.now < mono.Time(10*time.Second); log.now = log.now.Add(100 * time.Millisecond) { // a commit takes so long
 			for _, log.seat = range alive {
+				log.tell(&packers[log.seat], backlog)
 				packers[log.seat].Tick(log.now, channelserver.Turn{Seat: log.seat, First: log.seat == alive[0]}, log)
 			}
 		}
@@ -153,6 +173,7 @@ func TestABacklogThatOnlyOneKeeperHasIsPackedThoughItsSiblingsStayAtWork(t *test
 		}
 		for ; log.now < mono.Time(80*time.Second); log.now = log.now.Add(time.Second) {
 			packer.Add(log.now, others)
+			log.tell(&packer, backlog)
 			packer.Tick(log.now, channelserver.Turn{Seat: seat, First: seat == 0}, log)
 		}
 		if len(log.packed) != len(backlog) {
@@ -195,5 +216,42 @@ func TestASeatThatHasJustLedForwardsItsDepositsAtOnce(t *testing.T) {
 	}
 	if soon, later := forwards(time.Second), forwards(time.Minute); soon != 1 || later != 0 {
 		t.Errorf("it forwards %d deposits after a second, and %d after a minute", soon, later)
+	}
+}
+
+func TestDepositsThatWaitForACiteCostNoLookUpsUntilItComes(t *testing.T) {
+	k := &keeper{Member: holdingstest.New(t)}
+	had, lacking := k.Write(), k.Write()
+	k.Take(had)
+	deposits := []*wire.Bundle{k.Write(had.ID, lacking.ID)}
+	for len(deposits) < 100 {
+		deposits = append(deposits, k.Write(had.ID, deposits[len(deposits)-1].ID))
+	}
+	k.Add(0, deposits)
+	k.runUntil(200*time.Millisecond, 0)
+	first := k.lookUps
+	for end := 300 * time.Millisecond; end < 1500*time.Millisecond; end += 100 * time.Millisecond {
+		k.Take(k.Write())
+		k.runUntil(end, 0)
+	}
+	if k.lookUps > first || !k.Lacks() {
+		t.Errorf("it has made %d look-ups after the first %d", k.lookUps-first, first)
+	}
+	k.Take(lacking)
+	if k.runUntil(1500*time.Millisecond, 0); !slices.Equal(k.packed, deposits) {
+		t.Errorf("once the cite has come, it packs %d of %d", len(k.packed), len(deposits))
+	}
+}
+
+func TestABacklogIsPackedWithoutPauses(t *testing.T) {
+	backlog, log := backlogOf(false), &fleetLog{packed: map[wire.ID][]packing{}}
+	var packer channelserver.Packer
+	for packer.Add(0, backlog); packer.Deadline() < mono.Time(600*time.Millisecond); {
+		log.now = packer.Deadline()
+		packer.Tick(log.now, channelserver.Turn{First: true, Carries: true}, log)
+		log.tell(&packer, backlog)
+	}
+	if len(log.packed) < len(backlog) {
+		t.Errorf("0.2 s after they were due, %d of %d are packed", len(log.packed), len(backlog))
 	}
 }

@@ -1,0 +1,62 @@
+package keeper_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/engine"
+)
+
+// countersOf sums two counters of the seats of the first channel.
+func countersOf(seats []*node) (sum engine.Counters) {
+	for _, seat := range seats {
+		c := seat.Channel(secret(1).Channel()).Status().Counters
+		sum.PackedTwice, sum.Throttled = sum.PackedTwice+c.PackedTwice, sum.Throttled+c.Throttled
+	}
+	return sum
+}
+
+// Twelve authors write 1 MB a second together, and each stays far under its own limit.
+func TestAFloodIsKeptAsItComesInOneChain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	members, text := w.followers(12), strings.Repeat("x", 2500)
+	last := make([]wire.ID, len(members))
+	for i := range 1200 {
+		last[i%len(members)] = members[i%len(members)].send(text)
+		if i%2 == 0 {
+			w.run(step)
+		}
+	}
+	w.run(300 * time.Millisecond)
+	for i, id := range last {
+		if !members[i].Kept(id) {
+			t.Errorf("the last message of member %d is not kept", i)
+		}
+	}
+	if sum := countersOf(w.keepers); sum.PackedTwice+sum.Throttled > 0 {
+		t.Errorf("the seats count %d messages that were packed twice, and %d bundles that they turned away", sum.PackedTwice, sum.Throttled)
+	}
+}
+
+// The packer's packets leave in bursts, 200 ms apart, as they do from a busy machine.
+func TestASeatSoonStopsCoveringForAPackerThatIsOnlyLate(t *testing.T) {
+	t.Parallel()
+	w, seats, members := busyCrowd(t)
+	w.hold = func(p packet) bool { return p.from == seats[0].addr && w.now%mono.Time(200*time.Millisecond) != 0 }
+	w.stream(2*time.Second, members, nil)
+	before := countersOf(seats).PackedTwice
+	if w.stream(4*time.Second, members, nil); countersOf(seats).PackedTwice > before {
+		t.Errorf("the seats count %d messages that were packed twice, after %d in the first 2 s", countersOf(seats).PackedTwice-before, before)
+	}
+
+	w.hold = nil
+	w.stream(3*time.Second, members, nil)
+	w.hold = func(p packet) bool { return p.to == seats[0].addr || p.from == seats[0].addr }
+	if wait := w.stream(600*time.Millisecond, members, nil); wait > 300*time.Millisecond {
+		t.Errorf("when the packer later stalls, a message takes %v", wait)
+	}
+}
