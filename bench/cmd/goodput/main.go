@@ -72,25 +72,44 @@ func (s sweep) run(ctx context.Context) error {
 	if err := os.MkdirAll(s.folder, 0o750); err != nil {
 		return err
 	}
-	fmt.Println("build,seed,rate,offered_per_s,goodput_per_s,backlog,drain_s,confirm_p99_ms,refused,lost,promises_held")
+	fmt.Println("build,seed,rate,offered_per_s,goodput_per_s,backlog,drain_s,drain_ratio,confirm_p99_ms,refused,lost,promises_held")
 	results := map[string][]result{}
 	var broken []error
 	for seed := s.firstSeed; seed < s.firstSeed+s.repeats; seed++ {
-		for _, rate := range s.rates {
-			for _, b := range s.builds {
-				name := fmt.Sprintf("%s-rate%d-seed%d", b.Name, rate, seed)
-				r, err := s.load.measure(ctx, b, filepath.Join(s.folder, name), rate, seed)
-				if err != nil {
-					return fmt.Errorf("%s: %w", name, err)
-				}
-				fmt.Printf("%s,%d,%d,%.0f,%.0f,%.0f,%.1f,%v,%d,%d,%t\n", b.Name, seed, rate, r.offered, r.goodput, r.backlog, r.drain,
-					r.report.Channels[0].ConfirmMS.P99, r.report.Refused, r.report.Promises.Lost, !r.report.Broken())
-				results[b.Name] = append(results[b.Name], r)
+		round, err := s.measureRound(ctx, seed)
+		if err != nil {
+			return err
+		}
+		for _, b := range s.builds {
+			for i, r := range round[b.Name] {
+				fmt.Printf("%s,%d,%d,%.0f,%.0f,%.0f,%.1f,%.2f,%v,%d,%d,%t\n", b.Name, seed, s.rates[i], r.offered, r.goodput, r.backlog, r.drain,
+					r.drainRatio(round[b.Name]), r.report.Channels[0].ConfirmMS.P99, r.report.Refused, r.report.Promises.Lost, !r.report.Broken())
 				if r.report.Broken() {
-					broken = append(broken, fmt.Errorf("%s broke a promise", name))
+					broken = append(broken, fmt.Errorf("%s broke a promise", runName(b, s.rates[i], seed)))
 				}
 			}
+			results[b.Name] = append(results[b.Name], round[b.Name]...)
 		}
 	}
 	return errors.Join(draw(filepath.Join(s.folder, "goodput.svg"), s.builds, results), errors.Join(broken...))
+}
+
+// measureRound runs every build at every rate on one seed. It returns each build's results in the order of the rates.
+func (s sweep) measureRound(ctx context.Context, seed int) (map[string][]result, error) {
+	round := map[string][]result{}
+	for _, rate := range s.rates {
+		for _, b := range s.builds {
+			name := runName(b, rate, seed)
+			r, err := s.load.measure(ctx, b, filepath.Join(s.folder, name), rate, seed)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", name, err)
+			}
+			round[b.Name] = append(round[b.Name], r)
+		}
+	}
+	return round, nil
+}
+
+func runName(b labrun.Build, rate, seed int) string {
+	return fmt.Sprintf("%s-rate%d-seed%d", b.Name, rate, seed)
 }

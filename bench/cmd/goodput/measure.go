@@ -39,6 +39,15 @@ type result struct {
 	drain float64
 }
 
+// drainRatio compares the drain with the time that the backlog would take at the best goodput of some runs.
+func (r result) drainRatio(runs []result) float64 {
+	best := r.goodput
+	for _, other := range runs {
+		best = max(best, other.goodput)
+	}
+	return r.drain * best / r.backlog
+}
+
 // reader is when one phone's app last woke, and when it last read a message.
 type reader struct{ woke, read time.Duration }
 

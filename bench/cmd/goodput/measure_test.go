@@ -25,3 +25,10 @@ func TestSummaryOfARun(t *testing.T) {
 		t.Errorf("with losses: backlog %v, drain %v", got.backlog, got.drain)
 	}
 }
+
+func TestADrainIsComparedWithTheBacklogAtTheBestGoodput(t *testing.T) {
+	overloaded := result{goodput: 80, backlog: 2000, drain: 30}
+	if ratio := overloaded.drainRatio([]result{{goodput: 50}, {goodput: 100}, overloaded}); ratio != 1.5 {
+		t.Errorf("30 s for a backlog of 20 s give %v", ratio)
+	}
+}
