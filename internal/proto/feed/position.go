@@ -13,9 +13,6 @@ const (
 	// lookBack is how many records before the reader's latest bundle a read may begin, since the reader may have logged
 	// its recent bundles in another order than the server. The reader lists twice as many of its own records to be skipped.
 	lookBack = 16
-	// rewind is how far back a reader of packed bundles moves its position when it finds a gap. That spares the server a walk,
-	// for which it would have to parse those bundles.
-	rewind = 256
 	// When a second seat has covered for the packer, holders have the two chains in different orders. So a follower that changes
 	// its holder moves its position back by shortRewind, and spares itself the gap.
 	shortRewind = 64

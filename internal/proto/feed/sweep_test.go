@@ -39,7 +39,7 @@ func newFollowed() *followed {
 	f := new(followed)
 	f.server = NewServer(f, f, true)
 	for range manyStreams {
-		st := &stream{server: f.server, plan: newPlan(f, new(Request), 0), source: &source{closed: true}, hungry: true, stands: true, chunkSize: firstChunk}
+		st := &stream{server: f.server, plan: newPlan(&f.server.memory, new(Request), 0), source: &source{closed: true}, hungry: true, stands: true, chunkSize: firstChunk}
 		st.guided, st.plan.atEnd, f.server.streams = true, true, append(f.server.streams, st)
 	}
 	f.server.Tick(at(1000))

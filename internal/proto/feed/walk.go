@@ -28,9 +28,6 @@ type Walk struct {
 	Load func(wire.ID) *wire.Bundle
 	// Omits, unless nil, reports whether to leave a lacking bundle out of Found.
 	Omits func(wire.ID) bool
-	// Hasty ends the walk once all that may still be lacking lies over walkLead further down. That is usually a sleeper's old
-	// cite, which the reader has. Only a walk through all the history between would prove it.
-	Hasty bool
 
 	// Found holds what the reader lacks. Once Step has returned true it is in ascending order, which is a causal one.
 	Found []wire.ID
@@ -74,7 +71,7 @@ func (w *Walk) Begin(roots, has []wire.ID) {
 func (w *Walk) Step() bool {
 	w.read = 0
 	for i := 0; i < walkStep && w.read < walkBytes; i++ {
-		if len(w.lacking) == 0 || w.Hasty && w.farFromLacking() {
+		if len(w.lacking) == 0 {
 			w.edge, w.lacking = nil, nil
 			slices.Reverse(w.Found)
 			return true
@@ -85,11 +82,6 @@ func (w *Walk) Step() bool {
 		w.visit(next)
 	}
 	return false
-}
-
-// farFromLacking must not be called unless the edge has a lacking ID.
-func (w *Walk) farFromLacking() bool {
-	return w.lacking[len(w.lacking)-1].Height+walkLead < w.edge[len(w.edge)-1].id.Height
 }
 
 func (w *Walk) visit(m marked) {

@@ -324,6 +324,15 @@ func (n *node) Locate(id wire.ID) (store.Cursor, bool) {
 	return store.Cursor(max(at, 0)), at >= 0
 }
 
+func (n *node) IDAt(at store.Cursor) wire.ID {
+	if int(at) >= len(n.order) {
+		return wire.ID{}
+	}
+	return n.order[at]
+}
+
+func (n *node) BundleAt(at store.Cursor) *wire.Bundle { return n.log[n.IDAt(at)] }
+
 func (n *node) FirstAbove(height uint64) store.Cursor {
 	if at := slices.IndexFunc(n.order, func(id wire.ID) bool { return id.Height > height }); at >= 0 {
 		return store.Cursor(at)
