@@ -64,6 +64,8 @@ type node struct {
 	dead     bool
 	// sent counts its packets and their bytes.
 	sent, bytes int
+	// parsed counts the bundles that were read from its log in their parsed form.
+	parsed int
 
 	log map[wire.ID]*wire.Bundle
 	// ids holds those of the log in ascending order, and order in the order of their delivery.
@@ -264,7 +266,6 @@ func (n *node) Settled(id wire.ID) bool        { return n.Has(id) }
 func (n *node) Had(id wire.ID) bool            { return n.Has(id) }
 func (n *node) Holds(id wire.ID) bool          { return n.Has(id) || n.Graph.Holds(id) }
 func (n *node) IgnoresCites(*wire.Bundle) bool { return false }
-func (n *node) Bundle(id wire.ID) *wire.Bundle { return n.log[id] }
 func (n *node) Heads() []wire.ID               { return n.heads }
 func (n *node) Top() uint64                    { return topOf(n.heads) }
 func (n *node) FetchFrom() uint64              { return n.floor }
@@ -331,7 +332,14 @@ func (n *node) IDAt(at store.Cursor) wire.ID {
 	return n.order[at]
 }
 
-func (n *node) BundleAt(at store.Cursor) *wire.Bundle { return n.log[n.IDAt(at)] }
+func (n *node) BundleAt(at store.Cursor) *wire.Bundle { return n.Bundle(n.IDAt(at)) }
+
+func (n *node) Bundle(id wire.ID) *wire.Bundle {
+	if n.Has(id) {
+		n.parsed++
+	}
+	return n.log[id]
+}
 
 func (n *node) FirstAbove(height uint64) store.Cursor {
 	if at := slices.IndexFunc(n.order, func(id wire.ID) bool { return id.Height > height }); at >= 0 {
