@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/long"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // A wiped member joins again, and all its neighbours give an ID up before its own GiveUpAfter is over.
@@ -36,10 +35,12 @@ func TestSeedInWhichOwnMessagesOvertakeEachOtherAfterASkip(t *testing.T) {
 	}
 }
 
-// A post is redacted that no seat holds any more, so none names it to the mirror.
-func TestSeedInWhichAMirrorKeepsARedactedTextThatNoSeatHolds(t *testing.T) {
+// A mirror asks a seat by name for a bundle that is parked there, after a post in it has been redacted.
+func TestSeedInWhichAMirrorReadsARedactedTextThatIsParked(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
 	_, err := Drawing{Size: 1, MockCiphers: true, Attached: true, Brief: true, Mirrors: true, Ill: true}.Try(t.Context(), 176003328)
-	unmet.Bound(t, err == nil, "a mirror has a redacted text for over 3 s: %.200v", err)
+	if err != nil {
+		t.Errorf("%.200v", err)
+	}
 }

@@ -53,6 +53,14 @@ func (g *Guard) Redacted(b *wire.Bundle) *wire.Bundle {
 	})
 }
 
+// Erased returns b as it may be served. A redaction rewrites only files, so a parked bundle still has its texts.
+func (g *Guard) Erased(b *wire.Bundle) *wire.Bundle {
+	if g == nil || b == nil {
+		return b
+	}
+	return b.Erase(g.config.Channel, func(m *wire.Message) bool { return g.aclLog.Redacted(policy.HeaderOf(m)) })
+}
+
 // ForHandOvers returns a codec that refuses the messages of a key with no role.
 func (g *Guard) ForHandOvers(codec wire.Codec) wire.Codec {
 	if g == nil {
