@@ -11,7 +11,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/proto/feed/preview"
-	"kestrel.example/skein/internal/unmet"
 )
 
 func (m member) summary() (summary *preview.Reply) {
@@ -108,14 +107,20 @@ func TestASummaryListsAMentionThatTheKeepersLoggedLongBeforeTheBacklog(t *testin
 
 func TestASummaryListsAnEarlyMentionAfterItsKeepersHaveRestarted(t *testing.T) {
 	t.Parallel()
-	c := newTrio(t)
-	mention := c.mentionEarly()
-	for _, k := range c.keepers {
-		k.start()
-		c.within(time.Minute, "the restart", k.ready)
+	for name, restart := range map[string]func(*node){"with their folders": (*node).start, "without": (*node).wipe} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTrio(t)
+			mention := c.mentionEarly()
+			for _, k := range c.keepers {
+				restart(k)
+				c.within(time.Minute, "the restart", k.ready)
+			}
+			if mentions := c.bob.summary().Mentions; !slices.Equal(mentions.IDs, []wire.ID{mention}) || !mentions.Complete {
+				t.Errorf("the mentions are %+v, and must be just %v", mentions, mention)
+			}
+		})
 	}
-	mentions := c.bob.summary().Mentions
-	unmet.Bound(t, slices.Contains(mentions.IDs, mention) || !mentions.Complete, "the mentions are %+v, and must have %v or be incomplete", mentions, mention)
 }
 
 // mentionEarly has Ann and Bob cut off while the keepers log Cy's mention of Bob. Only the last of 401 further messages that he lacks cites it.

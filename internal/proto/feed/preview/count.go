@@ -92,7 +92,7 @@ func (c *counter) countFrom(from store.Cursor) error {
 	if c.Next = next; next != (wire.ID{}) {
 		end, _ = c.Store.Locate(next)
 		c.Rest = max(0, c.shownAfter(last)-ancestorsFrom(c.Store, end, c.asked.Landmarks))
-		c.addIndexedMentions(first)
+		c.addIndexedMentions(c.backlogStart(c.asked, first, last))
 	}
 	c.Mentions.IDs = newest(c.Mentions.IDs, MaxMentions+1)
 	c.enqueue(slices.DeleteFunc(slices.Concat(c.Store.DurableHeads(), c.lingering.at(last)), func(id wire.ID) bool {

@@ -9,6 +9,7 @@ import (
 // A count reads only the start of a long backlog. So it would miss a low message that precedes the backlog in the keeper's log, and that
 // only a much later record cites. For example, a keeper logs a mention while the member is cut off with others, and then gets all that those
 // have written. Such a message was a head for a long time, so the keeper notes those heads. The notes are only in memory.
+// For a backlog that begins before them, the keeper lists the member's mentions in the whole log instead.
 
 // maxLingered bounds the former heads that are noted.
 const maxLingered = 256
@@ -22,7 +23,8 @@ type headSpan struct {
 // lingering holds the present heads, in ascending order, and the former ones that were heads for over half of Enough entries.
 type lingering struct {
 	present, former []headSpan
-	end             uint64
+	// The notes cover the log from the index begin to the index end.
+	begin, end uint64
 }
 
 // NoteHeads must follow each commit.
@@ -30,6 +32,9 @@ func (l *Log) NoteHeads() {
 	n, end := &l.lingering, l.Store.End().Index
 	if end == n.end {
 		return
+	}
+	if n.end == 0 || end > n.end+reordering { // a head may have come and gone unseen, as in the refill of a lost folder
+		n.begin = end
 	}
 	heads := l.Store.DurableHeads()
 	present := make([]headSpan, len(heads))
@@ -45,6 +50,9 @@ func (l *Log) NoteHeads() {
 	}
 	n.present, n.end = present, end
 }
+
+// covers reports whether the heads were being noted when the log ended at an index.
+func (n *lingering) covers(index uint64) bool { return n.end > 0 && index >= n.begin }
 
 // at returns the former heads that may have been heads when the log ended at an index.
 func (n *lingering) at(index uint64) (ids []wire.ID) {

@@ -110,11 +110,14 @@ func tagsIn(entries []store.Entry) (tags []indexedTag) {
 	return tags
 }
 
-// backlogStart returns an index that precedes the mentions which a member lacks, given one that precedes the records above its Top.
+// backlogStart returns an index that precedes the mentions which a member lacks, given those between which the records above its Top were counted.
 //
 // A message that was written offline can be lower than the member's log, so the landmarks' places count too. And the member may have
 // read the same messages in another order, so it goes back further.
-func (l *Log) backlogStart(q *Request, start uint64) uint64 {
+func (l *Log) backlogStart(q *Request, start, counted uint64) uint64 {
+	if !l.lingering.covers(counted) {
+		return l.Store.First().Index
+	}
 	for _, id := range q.Landmarks {
 		if entries, _ := l.Store.RecordEntries(id); len(entries) > 0 && id.Height >= q.Floor {
 			start = min(start, entries[0].Position.Index)
@@ -138,9 +141,9 @@ func (x *mentionIndex) reach(log *store.Store, after uint64) bool {
 	return x.from <= after && x.to == end
 }
 
-// addIndexedMentions adds the member's newest mentions in a backlog that is too long to read. It lists those that the member may have.
-func (c *counter) addIndexedMentions(start uint64) {
-	x, after, own := &c.index, c.backlogStart(c.asked, start), mention.TagOf(c.Channel, c.member)
+// addIndexedMentions adds the member's newest mentions after an index, in a backlog that is too long to read. It lists those that the member may have.
+func (c *counter) addIndexedMentions(after uint64) {
+	x, own := &c.index, mention.TagOf(c.Channel, c.member)
 	c.Mentions.Complete = x.reach(c.Store, after)
 	records, read, above := c.digest(), 0, 0
 	for i := len(x.tags) - 1; i >= 0 && x.tags[i].index > after && above <= MaxMentions; i-- {
