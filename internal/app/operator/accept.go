@@ -21,6 +21,9 @@ const missTime = 8 * time.Second
 // AcceptLoss is AskAll for an accept-loss. A keeper gives a damaged record up only once it has searched for it, so the
 // request is repeated while any is mending, for up to wait. CheckAccepted judges the result.
 func AcceptLoss(ctx context.Context, operator ed25519.PrivateKey, own *fleet.List, wait time.Duration) (*fleet.List, []Report, error) {
+	if err := restoreList(ctx, operator, own); err != nil {
+		return nil, nil, err
+	}
 	var mendingAt time.Time
 	for began := time.Now(); ; time.Sleep(askEvery) {
 		list, reports, err := AskAll(ctx, operator, own, replica.AcceptLossRequest())
@@ -30,6 +33,22 @@ func AcceptLoss(ctx context.Context, operator ed25519.PrivateKey, own *fleet.Lis
 		settled := time.Since(mendingAt) > afterMending && (CheckAccepted(reports) == nil || time.Since(began) > missTime)
 		if err != nil || settled || !slices.ContainsFunc(reports, Report.answered) || time.Since(began) > wait {
 			return list, reports, err
+		}
+	}
+}
+
+// restoreList gives the operator's list to the keepers that go by an earlier one, and waits until they have stored it. Those that have
+// all lost their folders start from the list on their command lines, which may lack a revocation or have a shorter retention.
+func restoreList(ctx context.Context, operator ed25519.PrivateKey, own *fleet.List) error {
+	behind := func(r Report) bool { return r.answered() && r.Status.List < own.Number && r.Status.DiskError == "" }
+	for began := time.Now(); ; time.Sleep(askEvery) {
+		reports, err := Ask(ctx, operator, own.Keepers, replica.PublishRequest(own))
+		at := slices.IndexFunc(reports, behind)
+		switch {
+		case err != nil || at < 0:
+			return err
+		case time.Since(began) > missTime:
+			return fmt.Errorf("the keeper at %v has yet to take list %d", reports[at].Addr, own.Number)
 		}
 	}
 }

@@ -22,14 +22,15 @@ func (a *attaching) noteAttached() {
 	}
 }
 
-// tickReattach tries once each time that two keepers begin to say that they have no ticket.
+// tickReattach tries while two keepers say that they have no ticket, and again after a refusal, since an account may be restored
+// or get room. A member that is leaving does not, or its account would pay for a channel that it has given up.
 func (g *Client) tickReattach() {
 	v, stored := g.member.Client(), g.config.Settings.Fleet.Attached
 	if v == nil || v.Refusal() != fleet.NoTicket || !g.member.Awake() {
 		g.reattached = false
 		return
 	}
-	if g.reattached || g.Busy() || stored == nil || stored.Fleet != g.list.Fleet {
+	if g.reattached || g.Busy() || stored == nil || stored.Fleet != g.list.Fleet || g.config.Settings.Departing {
 		return
 	}
 	if stored.LostAt == 0 {
@@ -42,7 +43,12 @@ func (g *Client) tickReattach() {
 	g.reattached = true
 	ticket := fleet.Ticket{Secret: g.config.Settings.Secret.Link(), Token: stored.Token, Introducers: stored.Introducers}
 	g.start(rpc.Attach(g.member.Now(), g.member.Calls(), g.list, ticket, nil), func(err error) {
-		if err == nil && g.member.Client() != nil {
+		switch {
+		case g.closed || g.member.Client() == nil:
+		case err != nil:
+			g.reattached = false
+			g.noteLostAt(g.member.Wall().Unix())
+		default:
 			g.noteLostAt(0)
 			g.member.Client().Retry(g.member.Now())
 		}
