@@ -85,6 +85,9 @@ func (s *Store) GetSetAside(id wire.ID) (*wire.Bundle, error) {
 	return s.remnants.Get(remnantLog{s}, id)
 }
 
+// ListSetAside is [remnant.Set.Waiting].
+func (s *Store) ListSetAside(from wire.ID) ([]wire.ID, bool) { return s.remnants.Waiting(from) }
+
 // RemnantHeads returns the last bundle that waits in each remnant.
 func (s *Store) RemnantHeads() []wire.ID { return s.remnants.Heads(remnantLog{s}) }
 

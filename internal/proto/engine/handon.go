@@ -13,12 +13,16 @@ import (
 // Guard returns the keeper of an owned channel's records, or nil for an open channel.
 func (c *Channel) Guard() *acl.Guard { return c.owned }
 
-// ListIDs returns up to count IDs of the log, in ascending order from an ID on. It returns false if the log cannot be read whole.
+// ListIDs returns up to count IDs of the log, in ascending order from an ID on. It returns false if it cannot name all that the files hold.
+// It includes damaged records and what damage has set aside, since a keeper with no links cannot have those mended.
 func (c *Channel) ListIDs(from wire.ID, count int) (ids []wire.ID, ok bool) {
-	if c.Mending() {
+	if c.cutting || c.mender.Refilling() || c.store.Lost() || c.store.ReadFault() != nil {
 		return nil, false
 	}
-	return (*membershipHost)(c).List(from, wire.MaxHeight+1, make([]wire.ID, 0, count))
+	logged, readable := (*membershipHost)(c).List(from, wire.MaxHeight+1, make([]wire.ID, 0, count))
+	setAside, listed := c.store.ListSetAside(from)
+	ids = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(logged, setAside)), wire.ID.Compare))
+	return ids[:min(len(ids), count)], readable && listed
 }
 
 // WantsOf returns those of a leaver's IDs that this member wants and has yet to store. Heads holds those that are heads of

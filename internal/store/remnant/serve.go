@@ -1,6 +1,10 @@
 package remnant
 
-import "kestrel.example/skein/internal/format/wire"
+import (
+	"slices"
+
+	"kestrel.example/skein/internal/format/wire"
+)
 
 // A bundle that waits in a remnant may be the last copy, so other members can fetch it as if it were parked.
 
@@ -72,4 +76,21 @@ func (all Set) Heads(log Log) (ids []wire.ID) {
 		}
 	}
 	return ids
+}
+
+// Waiting returns the IDs of the bundles that wait and of their messages, from an ID on and in ascending order. It returns false if
+// there are too many to list.
+func (all Set) Waiting(from wire.ID) (ids []wire.ID, ok bool) {
+	for _, r := range all {
+		if r.unlistedUnder > 0 {
+			return nil, false
+		}
+		for id := range r.ids {
+			if id.Compare(from) >= 0 {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.SortFunc(ids, wire.ID.Compare)
+	return ids, true
 }
