@@ -70,3 +70,31 @@ func TestAWaitingMentionIsPushedAlthoughRetentionHasTrimmedIt(t *testing.T) {
 	clear(w.outcomes)
 	w.expectMentions(id)
 }
+
+func TestARedactedMentionIsNotPushedAfterRetentionHasTrimmedIt(t *testing.T) {
+	t.Parallel()
+	w := newOwnedWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainBytes = 100_000 })
+	bob, eve := w.enter(w.newNode()), w.enter(w.newNode())
+	must(0, bob.subscribeToMentions("bob"))
+	bob.phone.Sleep(w.now)
+	w.outcomes[bobsMentions] = push.Later
+	mentionBob := func(author member) wire.ID {
+		return must(author.Submit(w.now, "", []byte("@bob"), []wire.Key{bob.phone.Key()})).ID
+	}
+	fair := mentionBob(w.mod)
+	w.run(time.Second)
+	foul := mentionBob(eve)
+	w.run(time.Second)
+	w.redact(eve.Bundle(foul))
+	for range 40 {
+		w.mod.keep(strings.Repeat("a", 10_000))
+	}
+	if w.run(30 * time.Second); w.keepers[0].Channel(bob.ID()).Bundle(foul) != nil {
+		t.Fatal("it is not trimmed")
+	}
+	clear(w.outcomes)
+	if w.run(2 * time.Minute); !slices.Equal(slices.Compact(w.taken[bobsMentions]), []wire.ID{fair}) {
+		t.Errorf("pushed %v, and Bob is owed just %v", w.taken[bobsMentions], fair)
+	}
+}

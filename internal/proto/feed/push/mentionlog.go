@@ -8,6 +8,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/mention"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // A subscription to mentions gets one push for each message that mentions its key, so no later message can stand for an earlier one.
@@ -36,8 +37,9 @@ func (t Target) OnlyMentions() Target {
 
 // mentionMessage is a message of the last hour that mentions somebody.
 type mentionMessage struct {
-	id     wire.ID
-	author wire.Key
+	id wire.ID
+	// header lets the message be judged after retention has trimmed it.
+	header policy.Header
 	index  uint64
 	// keptAt is when it first reached a keeper, as far as this one knows.
 	keptAt mono.Time
@@ -137,7 +139,7 @@ func (p *Pusher) lastStale() uint64 {
 // raise makes the alert of one message for one row, if it is owed one.
 func (p *Pusher) raise(now mono.Time, m *mentionMessage, row *subscriber, tag mention.Tag) {
 	raised := slices.ContainsFunc(m.alerts, func(a *alert) bool { return a.row == row && a.state != alertDropped })
-	if raised || !row.listens() || row.Device == m.author || m.keptAt < row.mentionsSince {
+	if raised || !row.listens() || row.Device == m.header.Author || m.keptAt < row.mentionsSince {
 		return
 	}
 	a := &alert{mentionMessage: m, row: row, tag: tag, since: now}
@@ -186,7 +188,7 @@ func (p *Pusher) remember(now mono.Time, e Entry) {
 	if len(tags) == 0 || e.Repeat || p.byID[e.Message.ID] != nil {
 		return
 	}
-	m := &mentionMessage{id: e.Message.ID, author: e.Message.Author, index: e.Index, keptAt: now.Add(-p.ageOf(now, e)), tags: tags}
+	m := &mentionMessage{id: e.Message.ID, header: policy.HeaderOf(e.Message), index: e.Index, keptAt: now.Add(-p.ageOf(now, e)), tags: tags}
 	p.recent, p.byID[m.id], p.remembered = append(p.recent, m), m, p.remembered+len(tags)
 	for _, tag := range tags {
 		p.byTag[tag] = append(p.byTag[tag], m)

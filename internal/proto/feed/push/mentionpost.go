@@ -57,7 +57,7 @@ func (p *Pusher) postAlert(now mono.Time, id laneID, row *subscriber) bool {
 	case !p.stillOwed(now, a):
 	case p.wasKnown(a):
 		a.state, a.predates = alertDropped, true
-	case !p.channel.Serves(row.Device) || b != nil && !p.channel.Shows(&b.Messages[0]):
+	case !p.channel.Serves(row.Device) || !p.channel.Shows(a.header):
 		a.state = alertDropped
 	}
 	if !a.open() {

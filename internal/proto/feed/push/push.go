@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // MaxText is the longest text of a push, which Web Push's encryption makes 4,096 bytes.
@@ -116,7 +117,7 @@ type Channel interface {
 	// Entries returns all those between two ends of the log that are not trimmed, or only the first of them if a read fails.
 	Entries(after, upTo uint64) ([]Entry, error)
 	// Shows is false for a message that has since become void or been redacted.
-	Shows(m *wire.Message) bool
+	Shows(h policy.Header) bool
 	// Serves is false for a key that is banned, or whose join the keeper has yet to get. Knows is false for the latter.
 	Serves(device wire.Key) bool
 	Knows(device wire.Key) bool

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // refusing is a channel with one message, in which no device is served.
@@ -24,7 +25,7 @@ func (refusing) Wall() time.Time          { return time.UnixMilli(1) }
 func (refusing) End() uint64              { return 1 }
 func (refusing) Seat() (int, bool)        { return 0, true }
 func (refusing) Serves(wire.Key) bool     { return false }
-func (refusing) Shows(*wire.Message) bool { return true }
+func (refusing) Shows(policy.Header) bool { return true }
 func (r refusing) Knows(wire.Key) bool    { return r.knows }
 
 func (r refusing) Newest(_, _ uint64) []Entry {

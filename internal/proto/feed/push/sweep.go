@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 const (
@@ -184,7 +185,7 @@ func (p *Pusher) rest() {
 
 // owed returns what a subscriber is to be told of, or nil.
 func (p *Pusher) owed(now mono.Time, row *subscriber) *notice {
-	if slices.ContainsFunc(p.notices, func(n notice) bool { return !p.channel.Shows(n.Message) }) {
+	if slices.ContainsFunc(p.notices, func(n notice) bool { return !p.channel.Shows(policy.HeaderOf(n.Message)) }) {
 		p.notices = nil
 		p.notices = p.gather(now, 0, min(p.noticed, p.channel.End()))
 	}

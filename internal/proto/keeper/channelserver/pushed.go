@@ -44,16 +44,15 @@ func (p pushed) Serves(device wire.Key) bool { return p.config.Guard.MayServe(de
 func (p pushed) Knows(device wire.Key) bool { return !p.config.Guard.AwaitsPass(device) }
 
 // Shows goes by the records that have yet to reach the disk too.
-func (p pushed) Shows(m *wire.Message) bool {
+func (p pushed) Shows(h policy.Header) bool {
 	state, open := p.config.Guard.Policy()
-	h := policy.HeaderOf(m)
 	return open != nil || state.HasPass(h.Seat) && state.Stands(h) && !state.Redacted(h)
 }
 
 func (p pushed) Newest(after, upTo uint64) (news []push.Entry) {
 	shown := 0
 	for e := range p.backFrom(min(upTo, p.End()), after) {
-		if e.Repeat || e.Message.Erased() || !p.Shows(e.Message) {
+		if e.Repeat || e.Message.Erased() || !p.Shows(policy.HeaderOf(e.Message)) {
 			continue
 		}
 		if shown++; len(news) == 0 || e.Message.Author != news[0].Message.Author {
