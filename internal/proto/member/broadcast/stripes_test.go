@@ -116,6 +116,26 @@ func TestSeedsFollowTheLossAndTheUplink(t *testing.T) {
 	}
 }
 
+func TestAServerSpendsNoMoreOnSeedsThanItsRateForThem(t *testing.T) {
+	seeds := func(rate float64) int {
+		r := ready(t)
+		for i := range 7 * piece.Stripes {
+			r.link(i % piece.Stripes)
+		}
+		r.uplink(100 * mbit)
+		r.Set(r.now, broadcast.Setting{Members: 2000, Crewed: true, Seeds: 8, SeedRate: rate})
+		for range 200 {
+			r.reset()
+			r.Publish(r.now, r.packed(bundleBytes))
+			r.wait(gap)
+		}
+		return r.sum(r.peers, signed)
+	}
+	if free, bounded := seeds(0), seeds(3*bundleBytes/gap.Seconds()); bounded > 3*7 || free < 8*7 {
+		t.Errorf("a bundle of seven pieces gets %d seeds at three times the stream's rate, and %d with no bound", bounded, free)
+	}
+}
+
 func TestSeedsGoAgainTwiceAfterAnOutage(t *testing.T) {
 	for mute, again := range map[int]int{2: 0, piece.Stripes: 2 * 14} {
 		r := ready(t)
