@@ -30,6 +30,7 @@ type Stream struct {
 	paused   bool
 	// listed is true while the stream is in its sender's woken or ready list, and ended once its end has been sent.
 	listed, ended bool
+	precedence    Precedence
 	// woken is true if Wake has been called since the last read began.
 	woken bool
 	// deferred holds the lost extents that the source could not read again yet.
@@ -53,7 +54,8 @@ func (s *Sender) Open(id uint64, source Source) *Stream {
 		source.Close()
 		return nil
 	}
-	stream := &Stream{sender: s, id: id, source: source, listed: true}
+	stream := &Stream{sender: s, id: id, source: source}
+	stream.setListed(true)
 	s.streams[id], s.ready = stream, append(s.ready, stream)
 	s.server.stats.Streams++
 	s.touch()
@@ -84,7 +86,11 @@ func (t *Stream) Wake() {
 	t.woken = true
 	s.lost, t.deferred = append(s.lost, t.deferred...), nil
 	if !t.listed && !t.ended {
-		t.listed, s.woken = true, append(s.woken, t)
+		t.setListed(true)
+		s.woken = append(s.woken, t)
+	}
+	if s.queued && s.precedence() > s.queuedAs {
+		s.server.dequeue(s)
 	}
 	s.touch()
 }
@@ -110,8 +116,8 @@ func (s *Sender) fill(run *run) {
 			continue
 		}
 		(*queue)[0], *queue = nil, (*queue)[1:]
-		t.listed, t.turnEnd = more, 0
-		if more {
+		t.turnEnd = 0
+		if t.setListed(more); more {
 			s.ready = append(s.ready, t)
 		}
 	}
@@ -283,7 +289,8 @@ func (s *Sender) release(streams []*Stream) {
 			s.server.unreleased -= released - t.released
 			t.released = released
 			if t.paused && !t.listed {
-				t.listed, s.ready = true, append(s.ready, t)
+				t.setListed(true)
+				s.ready = append(s.ready, t)
 			}
 			t.source.Release(released)
 		}

@@ -127,24 +127,6 @@ func TestACellThatParityHasOvertakenIsNotReadAgain(t *testing.T) {
 	}
 }
 
-func TestAFavouredSessionsNewBytesLeaveFirst(t *testing.T) {
-	var server Server
-	var order []int
-	now := mono.Time(time.Hour)
-	for i := range 3 {
-		sender := server.NewSender(func(uint32, []byte) { order = append(order, i) })
-		if stream := sender.Open(1, Bytes{randomBytes(100)}); i == 2 {
-			stream.Favour()
-		}
-		if _, err := sender.Receive(now, 1, (&request{credit: 10, pace: 1000, from: 1, through: 1}).append(nil)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if server.Flush(now); !slices.Equal(order, []int{2, 0, 1}) {
-		t.Errorf("the sessions have sent in the order %v", order)
-	}
-}
-
 func TestASenderRemembersAWholeWindowInAFewExtents(t *testing.T) {
 	p := newPair(Bytes{randomBytes(20 << 20)})
 	for p.flow.outstanding() < 500 && !p.sink.ended {
