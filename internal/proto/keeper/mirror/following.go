@@ -26,6 +26,7 @@ type following struct {
 	flowingAt, checkedAt mono.Time
 	// bytesAt is when its last bytes came.
 	bytesAt mono.Time
+	owed    owed
 	// held, unless nil, takes the batch that waits for such an answer.
 	held func()
 	// gaps holds the parents that a change of seats has made it pass.
@@ -61,7 +62,7 @@ func (m *mirror) stopFollowing() {
 	if m.reader != nil {
 		m.reader.Close()
 	}
-	m.reader, m.held, m.flowingAt = nil, nil, 0
+	m.reader, m.held, m.flowingAt, m.owed = nil, nil, 0, owed{}
 }
 
 func (m *mirror) callToRead(now mono.Time, to fleet.Keeper, request []byte, sink transfer.Sink, refused func(mono.Time, feed.Refusal)) *session.Call {

@@ -115,6 +115,8 @@ type orders struct {
 	verdicts []byte
 	// guide is what the seat tells its readers.
 	guide []byte
+	// top is the greatest height in the seat's log. Earlier releases leave it out.
+	top uint64
 }
 
 func (o orders) append() []byte {
@@ -124,7 +126,7 @@ func (o orders) append() []byte {
 	for _, post := range o.redacted {
 		b = append(b, post[:]...)
 	}
-	return appendSized(appendSized(b, o.verdicts), o.guide)
+	return binary.AppendUvarint(appendSized(appendSized(b, o.verdicts), o.guide), o.top)
 }
 
 func parseOrders(answer []byte) (o orders) {
@@ -137,6 +139,9 @@ func parseOrders(answer []byte) (o orders) {
 	}
 	if o.verdicts, o.guide = r.Sized(), r.Sized(); r.Err() != nil { // the seat runs an earlier release
 		return orders{refusal: fleet.NotUnderstood}
+	}
+	if r.Len() > 0 {
+		o.top = r.Height()
 	}
 	return o
 }
