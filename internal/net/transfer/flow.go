@@ -173,6 +173,9 @@ func (f *Flow) measure(now mono.Time, number, previous uint32, cell []byte, sile
 		f.usable = max(min(f.usable, float64(g.outstanding)*float64(fresh)/float64(age)), leastWindow, w.floor)
 	}
 	w.arrived(now, s)
+	if w.fullRate > 0 || w.pressed && w.settling(now) {
+		f.reader.fullAt = now
+	}
 }
 
 // grantOf returns the grant that first allowed a cell, and forgets the earlier ones.

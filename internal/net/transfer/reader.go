@@ -28,10 +28,10 @@ type Reader struct {
 	// reordered counts the bytes that wait for earlier ones, in all flows.
 	reordered int
 	due       mono.Time
-	// arrivedAt is when the last cell of any flow came.
-	arrivedAt mono.Time
-	written   flow.Meter
-	stats     ReaderStats
+	// arrivedAt is when the last cell of any flow came, and fullAt the last that found the line full.
+	arrivedAt, fullAt mono.Time
+	written           flow.Meter
+	stats             ReaderStats
 	// discarded is what OnDiscard was given, or nil.
 	discarded func(bytes int)
 
@@ -52,6 +52,8 @@ type ReaderStats struct {
 	Window int `json:"window"`
 	// Queue is how long recent cells have waited on their way.
 	Queue time.Duration `json:"-"`
+	// FullAt is when the line was last full, as a standing queue or an overflow showed.
+	FullAt mono.Time `json:"-"`
 	// Bytes counts those written to sinks, and Duplicate those that arrived twice.
 	Bytes     uint64 `json:"bytes"`
 	Duplicate uint64 `json:"duplicate"`
@@ -73,14 +75,14 @@ func (r *Reader) discard(bytes int) {
 // NewReader returns a reader with no flows. Room, unless nil, returns how many more bytes the sinks can take. The reader
 // grants no credit beyond that.
 func NewReader(room func() int) *Reader {
-	return &Reader{room: room, window: newWindow(), due: mono.Never}
+	return &Reader{room: room, window: newWindow(), due: mono.Never, fullAt: mono.LongAgo}
 }
 
 // Stats returns a snapshot.
 func (r *Reader) Stats(now mono.Time) ReaderStats {
 	stats := r.stats
 	stats.Rate, stats.Loss, stats.Window = r.written.Rate(now, rateMemory), r.window.loss.recent, int(r.window.size)
-	stats.Queue = r.window.queue
+	stats.Queue, stats.FullAt = r.window.queue, r.fullAt
 	return stats
 }
 

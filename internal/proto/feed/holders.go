@@ -203,8 +203,9 @@ func (r *Reader) refused(now mono.Time, d *read, why Refusal) {
 	}
 	if d.slice != nil {
 		r.release(d.slice)
+	} else {
+		r.closeRead()
 	}
-	r.closeRead()
 	r.wake(now)
 	switch h := d.holder; {
 	case why.Restart:

@@ -55,6 +55,8 @@ type slicing struct {
 	shunned []wire.Key
 	// repairs counts those since the member last had all that it was handed.
 	repairs int
+	// trial outlasts the slices.
+	trial trial
 }
 
 // slice is a run of a log. Its last record precedes the first one above the height through.
@@ -83,8 +85,9 @@ func (r *Reader) Cut() uint64 {
 }
 
 // width returns how many slices the line can take at once. With only one, a holder's thin uplink would pass for a thin line.
+// Two thin uplinks can too, so it widens while the slices go on bringing too little.
 func (r *Reader) width(now mono.Time) int {
-	return max(r.config.Sessions.Line(now).Window/cellsEach, 2)
+	return max(r.config.Sessions.Line(now).Window/cellsEach, min(2*r.trial.misses, maxHelpers), 2)
 }
 
 // goal returns the greatest height that a keeper has named.
@@ -98,8 +101,9 @@ func (r *Reader) goal() uint64 {
 
 // beginSlices replaces the present read.
 func (r *Reader) beginSlices(now mono.Time) {
+	r.beginTrial(now)
 	r.closeRead()
-	r.slicing = slicing{cut: r.Cut(), span: firstSpan}
+	r.slicing = slicing{cut: r.Cut(), span: firstSpan, trial: r.trial}
 	r.waits, r.starved = false, false
 	r.tickSlices(now)
 }
@@ -115,7 +119,7 @@ func (r *Reader) endSlices() {
 			h.restUntil = min(h.restUntil, h.openedAt.Add(longRest))
 		}
 	}
-	r.slicing, r.helpers = slicing{}, nil
+	r.slicing, r.helpers = slicing{trial: r.trial}, nil
 }
 
 // dropSlices keeps only so many.
@@ -144,9 +148,16 @@ func (r *Reader) tickSlices(now mono.Time) {
 		d.holder.restUntil = now.Add(refusedRest)
 	}
 	if !r.repairSlices() {
+		r.pauseSlicing(now)
 		r.endSlices()
 		return
 	}
+	if r.read != nil && r.read.flows {
+		r.trial.returns++
+		r.endSlices()
+		return
+	}
+	r.judgeSlices(now)
 	if r.handOver(now); r.standsFirst() && !r.Verifying() && r.repairs == 0 {
 		r.promote(now)
 		return
@@ -187,6 +198,7 @@ func (r *Reader) standsFirst() bool {
 func (r *Reader) promote(now mono.Time) {
 	s := r.slices[0]
 	d := s.read
+	r.closeRead()
 	r.queueBatches(now, s)
 	d.slice, s.read, d.holder.slices = nil, nil, d.holder.slices-1
 	r.endSlices()
@@ -202,6 +214,7 @@ func (r *Reader) queueBatches(now mono.Time, s *slice) {
 	}
 	r.config.Intake.ahead -= s.bytes
 	r.config.Intake.queued += s.bytes
+	r.trial.handed += s.bytes
 	s.batches, s.bytes = nil, 0
 }
 
@@ -260,7 +273,7 @@ func (r *Reader) holderFor(s *slice, h *holder) *holder {
 func (r *Reader) slicers(now mono.Time) []*holder {
 	nearEnd := len(r.helpers) > 1 && r.cut+keepersLead > r.lastSliceFrom()
 	unfit := func(h *holder) bool {
-		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || topOf(h.heads) <= r.handed)
+		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || max(topOf(h.heads), h.top, r.keepersTop) <= r.handed)
 	}
 	holders := slices.DeleteFunc(slices.Concat(r.helpers, r.mirrors, r.keepers), unfit)
 	if r.repairs > 1 { // another holder gets the second try
@@ -288,7 +301,7 @@ func (r *Reader) sliceFor(holders int, span uint64) *slice {
 // takeOver returns a slice that it has taken from a late holder, for h, or nil.
 func (r *Reader) takeOver(now mono.Time, h *holder) *slice {
 	for _, s := range r.slices {
-		if d := s.read; d != nil && d.holder != h && (h.span > 2*cmp.Or(d.holder.span, firstSpan) || h.helper && h.slices == 0 && !r.lineIsFull(now)) && r.isLate(now, d) {
+		if d := s.read; d != nil && d.holder != h && (h.span > 2*cmp.Or(d.holder.span, firstSpan) || h.helper && h.slices == 0 && !r.hasQueue(now)) && r.isLate(now, d) {
 			d.holder.span, d.holder.restUntil, s.takeovers = d.holder.span/spanGrowth, now.Add(refusedRest), s.takeovers+1
 			if r.release(s); d.holder.span == 0 { // it has never kept up
 				r.dropHolder(d.holder)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // This file decides when the keepers are not enough for a reader, and how many helpers it asks for.
@@ -14,20 +15,40 @@ const (
 	maxHelpers = 6
 	// A line is congested while its cells wait for over longQueue, and has room while they wait for under shortQueue.
 	longQueue, shortQueue = 100 * time.Millisecond, 10 * time.Millisecond
+	// A line that was full counts as such for fullMemory, or for fullTrips round trips if that is longer.
+	fullMemory, fullTrips = 2 * time.Second, 16
 	// A keeper's read is slow if it brings under ampleRate bytes a second on a line with room, and has over slowRest to go.
 	ampleRate, slowRest = 1 << 20, time.Second
 )
 
-// outruns reports whether the keepers give the reader less than its line could take.
+// outruns reports whether the keepers give the reader less than its line could take, and slices could make up for that.
 func (r *Reader) outruns(now mono.Time) bool {
-	return !r.Late && (r.Stalled(now) && (r.starved || !r.congested(now)) || r.isSlow(now))
+	switch {
+	case r.Late:
+		return false
+	case r.starved:
+		return r.Stalled(now)
+	}
+	return now >= r.trial.pausedUntil && (r.Stalled(now) && !r.congested(now) || r.isSlow(now)) && !r.lacksLow()
+}
+
+// lacksLow reports whether the member has a gap under the top of its log, or is known to lack nothing above that. Slices begin above it.
+func (r *Reader) lacksLow() bool {
+	m, gaps := r.config.Member, r.gaps()
+	low := func(id wire.ID) bool { return id.Height >= m.FetchFrom() && id.Height <= m.Top() }
+	wanted := r.wantsOfAny(gaps)
+	return slices.ContainsFunc(gaps, low) || len(wanted) > 0 && r.goal() <= m.Top()
 }
 
 // congested reports whether the line or the network is full. Further holders would then only add to its queue.
 func (r *Reader) congested(now mono.Time) bool { return r.config.Sessions.Line(now).Queue > longQueue }
 
+// hasQueue reports whether cells wait on the line just now.
+func (r *Reader) hasQueue(now mono.Time) bool { return r.config.Sessions.Line(now).Queue >= shortQueue }
+
+// lineIsFull reports whether the line limits the reads. The window empties its queue every few seconds, and after each overflow.
 func (r *Reader) lineIsFull(now mono.Time) bool {
-	return r.config.Sessions.Line(now).Queue >= shortQueue
+	return r.hasQueue(now) || now.Sub(r.config.Sessions.Line(now).FullAt) < max(fullMemory, fullTrips*r.config.Sessions.Trip())
 }
 
 // isSlow reports whether a keeper has admitted the read, and gives it too small a share of its budget. A long read then has far to

@@ -15,30 +15,34 @@ func sentBy(nodes []*node) (bytes int) {
 	return bytes
 }
 
-// Sleepers write low messages, which each holder logs at another place. So the holders disagree on what a slice holds.
+// disorder returns six helpers that have a backlog, and its bundles. Sleepers have written low messages, which each helper and
+// keeper has logged at another place. So the holders disagree on what a slice holds.
+func (w *world) disorder(count int) (helpers []*node, all []*wire.Bundle) {
+	chain := w.keepers[0].chain(count, 1860)
+	for range 6 {
+		h := w.phone()
+		h.spare, helpers = Spare{Rate: 500e3}, append(helpers, h)
+	}
+	author := w.sleeper(nil)
+	for part := range slices.Chunk(chain, 30) {
+		low := w.sleeper(nil).chain(2, 100)
+		give(slices.Concat(low, part[:1]), author)
+		cites := author.chain(1, 100)
+		for _, h := range slices.Concat(w.keepers, helpers) {
+			at := w.rand.IntN(len(part))
+			give(slices.Concat(part[:at], low, cites, part[at:]), h)
+		}
+		give(slices.Concat(cites, part), author)
+		all = slices.Concat(all, low, cites, part)
+	}
+	return helpers, all
+}
+
 func TestSlicesAddUpThoughHoldersLogInOtherOrders(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(t, seed)
 		w.loss = 0.1
-		chain := w.keepers[0].chain(600, 1860)
-		var helpers []*node
-		for range 6 {
-			h := w.phone()
-			h.spare, helpers = Spare{Rate: 500e3}, append(helpers, h)
-		}
-		var all []*wire.Bundle
-		author := w.sleeper(nil)
-		for part := range slices.Chunk(chain, 30) {
-			low := w.sleeper(nil).chain(2, 100)
-			give(slices.Concat(low, part[:1]), author)
-			cites := author.chain(1, 100)
-			for _, h := range slices.Concat(w.keepers, helpers) {
-				at := w.rand.IntN(len(part))
-				give(slices.Concat(part[:at], low, cites, part[at:]), h)
-			}
-			give(slices.Concat(cites, part), author)
-			all = slices.Concat(all, low, cites, part)
-		}
+		helpers, all := w.disorder(600)
 		w.run(3*time.Second, nil)
 		w.swamp(time.Hour)
 		bob := w.phone()
