@@ -201,7 +201,17 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	}
 }
 
-// checkMarks faults a late mark in a life that gave nothing up. One that joined from now may mark history, what is lower
+// isOvertaken reports whether an earlier entry was written by a later life of this entry's author.
+func (h *history) isOvertaken(l *life, place int) bool {
+	forgotten := h.byID[l.log[place].ID]
+	return forgotten != nil && slices.ContainsFunc(l.log[:place], func(e event) bool {
+		s := h.byID[e.ID]
+		return s != nil && s.life.member == forgotten.life.member && s.life.number > forgotten.life.number
+	})
+}
+
+// checkMarks faults a late mark in a life that gave nothing up, unless the message was overtaken.
+// One that joined from now may mark history, what is lower
 // than a marked entry, and anything once some member has had a gap, since it inherits that doubt. It also faults
 // a gap that names a message which the life got unmarked, or chose to skip and could have looked at.
 func (h *history) checkMarks(l *life) {
@@ -212,7 +222,7 @@ func (h *history) checkMarks(l *life) {
 		if !e.Late {
 			continue
 		}
-		if len(gaps) == 0 && (!l.fromNow || !doubts && !h.excused(l, e.ID) && heightOf(e.ID) >= highest) && !l.endedSoonAfter(place) {
+		if len(gaps) == 0 && (!l.fromNow || !doubts && !h.excused(l, e.ID) && heightOf(e.ID) >= highest) && !l.endedSoonAfter(place) && !h.isOvertaken(l, place) {
 			h.find(causalOrder, "%v got %s marked late, though it gave nothing up", l, e.ID)
 		}
 		highest = max(highest, heightOf(e.ID))

@@ -191,6 +191,17 @@ func TestAllowedHistoriesPass(t *testing.T) {
 			s.get(c, "b0")
 			s.getLate(c, "a0")
 		},
+		"a forgotten message comes late, after a later one": func(s *story) {
+			s.send(a, "a1")
+			s.get(a, "a1")
+			s.get(b, "a1")
+			s.setBack(a)
+			s.get(a, "a0", "b0")
+			s.send(a, "a2")
+			s.allGet("a2")
+			s.getLate(a, "a1")
+			s.getLate(c, "a1")
+		},
 		"history comes late to a member from now": func(s *story) {
 			s.add(c, event{Kind: born, Author: "2", FromNow: true})
 			s.get(c, "b0")

@@ -25,9 +25,7 @@ The proof needs a holder of which nobody else has a trace. Each way round it rem
 | The introducer keeps the names | It would need a disk, and a channel need not have one |
 | Readers mark A `Late` | They cannot tell A from a concurrent message of another device with that key. And the order would still be wrong. |
 
-So the order cannot be kept, but the missing mark is still a broken promise, and `TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported` expects to fail on it.
-A mark looks possible, and has not been built: B would carry an extension with its author's height and date, and each reader would store that and mark the author's earlier messages `Late`.
-It needs a new extension, new stored state at every reader, and a judge that allows `Late` where nothing was given up. Readers of earlier releases would still set no mark.
+So the order cannot be kept. The mark [was built later](bugs/forgotten-message-comes-unmarked.md): B says that it is its device's first since a loss, and each reader marks that device's earlier messages `Late`.
 
 ## The last leaver was narrower than it looked
 

@@ -78,6 +78,7 @@ func (s *Settings) follow(l line) bool {
 	}
 	if s.Mark != (wire.FolderMark{}) { // the upgrade draws one for the rest
 		s.DrawMark(rand.New(rand.NewPCG(l.Secret, kinship.Line)))
+		s.DeviceMark = s.Mark
 	}
 	if s.MemberList.Self.Tenure != frame.Staying { // otherwise the original's name joins the others on the member list
 		s.MemberList.Self = frame.Name{}

@@ -41,6 +41,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 	s.addHead(b.ID)
 	s.keepWrapper(whole)
 	s.noteStrays(strays)
+	s.resumptions.Note(b)
 	// Own messages in a log with no outbox file would look like a lost outbox, so the next commit writes one.
 	if o := &s.outbox; o.Log.Size == 0 && s.holdsOwn(whole) {
 		o.Stale = true
@@ -75,43 +76,13 @@ func (s *Store) AppendAncestor(b *wire.Bundle) error {
 	return err
 }
 
-// lateApart returns the late messages of b, if they must and can go first.
-func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
-	v := &s.skipMarkers
-	if b.Solo() || b.Contents.Low >= v.Above {
-		return nil, nil
-	}
-	h, err := s.headFor(b)
-	count := v.LateCount(b, h.Skips)
-	if err != nil || count == 0 {
-		return nil, err
-	}
-	var news []wire.ID
-	for i := range b.Messages {
-		switch m := &b.Messages[i]; {
-		case h.Skips.Has(i):
-		case v.Late(b, m):
-			late = append(late, m)
-		case m.ID.Height <= b.Messages[count-1].ID.Height:
-			news = append(news, m.ID)
-		}
-	}
-	followsNews := func(m *wire.Message) bool {
-		return slices.ContainsFunc(m.Deps, func(dep wire.ID) bool { return slices.Contains(news, dep) })
-	}
-	if len(news) == 0 || slices.ContainsFunc(late, followsNews) {
-		return nil, nil
-	}
-	return late, nil
-}
-
 // writeRecord adds b to the active segment, or nothing.
 func (s *Store) writeRecord(h *logfile.RecordHead, b *wire.Bundle) error {
 	g, err := s.writable()
 	if err != nil {
 		return err
 	}
-	h.Arrived, h.Previous = logfile.ArrivalOf(s.clock.NowMilli(), s.skipMarkers.LateCount(b, h.Skips)), g.Arrived
+	h.Arrived, h.Previous = logfile.ArrivalOf(s.clock.NowMilli(), s.lateCount(b, h.Skips)), g.Arrived
 	h.Before, h.Chain, h.Posts = g.End.Link(), s.nextChain(g.End.Chain, b.ID), logfile.HintsOf(b, h.Skips)
 	body, err := g.log.AppendFrame(h.Append(framed.Begin(g.log.Scratch)), b.Raw)
 	if err != nil {

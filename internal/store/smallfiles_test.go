@@ -21,6 +21,7 @@ import (
 // withSmallFiles returns a store that has every small file of the present format. Its sealed segments are all trimmed if bare is true.
 func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 	s := open(t, d, 1)
+	must(t, s.Append(resumedAt(1000)))
 	appendPacked(t, s, 30, past.MaxRecent+100, 1, trimTo(t, s, 50_000))
 	var near, far cut.Cut
 	near.Add(wire.Chain{1}, 5)
@@ -44,7 +45,7 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 func knowledge(t *testing.T, s *Store) string {
 	forgotten := s.Forgotten()
 	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Watermark(), forgotten.Append(nil), s.past.Runs, s.past.Ledgers,
-		s.skipStateData(), s.skipMarkers.Borrowed.Append(nil), past.CutData(s.skipMarkers.SkippedCut), past.CutData(s.skipMarkers.StartCut), s.clock.Append(nil)})
+		s.resumptions.Data(), s.skipStateData(), s.skipMarkers.Borrowed.Append(nil), past.CutData(s.skipMarkers.SkippedCut), past.CutData(s.skipMarkers.StartCut), s.clock.Append(nil)})
 }
 
 // badSectors fails the reads of each of those files until it is replaced.

@@ -3,11 +3,13 @@ package judge
 import (
 	"slices"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/plan"
 )
 
 // This file is the rule on late messages. A mark excuses nothing: a message may come after those that follow it only if
-// the member was entitled to go without it (skipmarker.go), and then it must be marked.
+// the member was entitled to go without it (skipmarker.go), and then it must be marked. A message that its author has
+// forgotten may be marked too, where it comes after a later one of that author's.
 
 // countLate judges a marked entry. The worker's field skipped must be that of its life.
 //
@@ -19,10 +21,21 @@ func (w *worker) countLate(t *thread, life int, e event) {
 	gaps := t.lives[life].gaps
 	gaveUp := len(gaps) > 0 && gaps[0].at <= by
 	skipped := w.plan.FromNow(t.channel, w.node, w.history) && (w.skipped.all.has(c.bySeq[e.seq]) || c.FirstGap <= by || e.is(UnderLate))
-	if w.sheet.Tally.Late++; !gaveUp && !skipped {
+	if w.sheet.Tally.Late++; !gaveUp && !skipped && !w.hasOvertaker(c, e) {
 		w.sheet.Tally.WronglyLate++
 		w.cite("got message %d of channel %d marked late at %v, though it had neither skipped it nor given anything up", e.seq, t.channel, asDuration(e.at))
 	}
+}
+
+// hasOvertaker reports whether the worker's reader has a later message by the entry's author, which has lost its disk since.
+func (w *worker) hasOvertaker(c *ledger, e event) bool {
+	m := &c.byRank[c.bySeq[e.seq]]
+	for rank := range w.reader.got.without(nil) {
+		if later := &c.byRank[rank]; m.author >= 0 && later.author == m.author && later.due > m.due && w.history.LostDisk(int(m.author), mono.Time(asDuration(m.due))) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkGaps finds the false reports of gaps in a life: those that name history from before the app's start, or a

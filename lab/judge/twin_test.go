@@ -189,6 +189,15 @@ func (w *twin) get(now mono.Time, phone int, m name, late bool) {
 	}
 }
 
+// overtaken reports whether a memory got a later message of m's author before m, and that author has lost its disk since m.
+func (w *twin) overtaken(mine *memory, m name) bool {
+	s := w.sends[m]
+	return s != nil && w.history.LostDisk(s.author, s.due) && slices.ContainsFunc(mine.order[:slices.Index(mine.order, m)], func(n name) bool {
+		later := w.sends[n]
+		return n.channel == m.channel && later != nil && later.author == s.author && later.due > s.due
+	})
+}
+
 func (w *twin) members(m name, match func(phone int) bool) (n int64) {
 	for _, phone := range w.plan.Channels[m.channel].Members {
 		if match(int(phone)) {
@@ -365,7 +374,7 @@ func (w *twin) compareCounts(t *testing.T, r *report.Report, excused map[name]bo
 		for _, d := range era.early {
 			gaveUp := era.gaveUp(d.channel, d.at)
 			count(&want.Late, era.late[d.name])
-			count(&want.Promises.WronglyLate, era.late[d.name] && !gaveUp)
+			count(&want.Promises.WronglyLate, era.late[d.name] && !gaveUp && !w.overtaken(era, d.name))
 			count(&want.Promises.Reordered, slices.ContainsFunc(d.before, func(n name) bool {
 				return !era.skips(n, judge.Before, judge.Unheld, judge.Withheld)
 			}))

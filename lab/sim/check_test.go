@@ -13,15 +13,24 @@ import (
 
 // This file has what every story checks of each entry that an app reads.
 
-// checkMark fails if an entry is marked late at a member that neither gave anything up nor joined from now, or is
+// checkMark fails if an entry is marked late at a member that neither gave anything up nor joined from now and was not overtaken, or is
 // not marked although the app has read something that follows it.
 func (p *person) checkMark(e store.Entry) {
 	switch {
-	case e.Late && !p.invite.FromNow && len(p.gaps) == 0 && p.status().Skipped == 0:
+	case e.Late && !p.invite.FromNow && len(p.gaps) == 0 && p.status().Skipped == 0 && !p.hasOvertaker(e.Message):
 		panic(fmt.Sprintf("the app got %q marked late, though it had given nothing up", e.Message.Payload))
 	case !e.Late && p.passed[e.Message.ID]:
 		panic(fmt.Sprintf("the app got %q unmarked, after something whose author had sent or read it", e.Message.Payload))
 	}
+}
+
+// hasOvertaker reports whether the app has read a later message under m's key, whose author did not know of m.
+func (p *person) hasOvertaker(m *wire.Message) bool {
+	earlier := p.story.said[m.ID]
+	return earlier != nil && slices.ContainsFunc(p.log, func(id wire.ID) bool {
+		u := p.story.said[id]
+		return u != nil && u.key == m.Author && u.sentAt >= earlier.sentAt && !slices.Contains(u.after, m.ID)
+	})
 }
 
 // checkRepeat fails unless an entry is marked as a repeat exactly if the log has had its post before.

@@ -47,7 +47,7 @@ func TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported(t *testing.
 		entry, err := bob.channel.Get(forgotten[0])
 		s.expect(err == nil, "Bob's log has the forgotten message: %v", err)
 		inOrder := slices.Index(bob.log, forgotten[0]) < slices.Index(bob.log, later)
-		unmet.Bound(t, inOrder || entry.Late, "Bob reads the forgotten message first: %v, or marked late: %v; want one of the two", inOrder, entry.Late)
+		s.expect(inOrder || entry.Late, "Bob reads the forgotten message first: %v, or marked late: %v; want one of the two", inOrder, entry.Late)
 		ann.reportsOvertaken(forgotten...)
 	}
 }
@@ -98,6 +98,10 @@ func TestSnapshotReportsTheMessagesThatItHasOvertaken(t *testing.T) {
 		ann.hears(time.Minute, forgotten...)
 		bob.hears(time.Minute, ann.sayWhenFree(time.Minute, "back"))
 		ann.reportsOvertaken(overtaken...)
+		if writes {
+			entry, err := ann.channel.Get(forgotten[0])
+			unmet.Bound(t, err == nil && entry.Late, "the snapshot's log marks the forgotten message late: %v, %v", entry.Late, err)
+		}
 	}
 }
 

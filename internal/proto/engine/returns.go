@@ -71,7 +71,7 @@ func (c *Channel) lastWritten() folder.Written {
 
 // noteSent takes a new message. Until its first comparison, the member cannot know whether it is an older copy.
 func (c *Channel) noteSent(b *wire.Bundle) {
-	c.recovery.Wrote(folder.Written{Height: b.ID.Height, Date: uint64(c.node.config.Wall().UnixMilli())})
+	c.recovery.Wrote(folder.Written{Height: b.ID.Height, Date: b.Messages[0].Date})
 	if c.early.Wrote(b.ID); !c.syncer.Finished(1) && c.early.Len() < defaultOutboxLimit {
 		c.early.Add(b)
 	}

@@ -12,7 +12,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/internal/store/framed"
-	"kestrel.example/skein/internal/store/logfile"
 	"kestrel.example/skein/internal/store/smallfile"
 )
 
@@ -139,20 +138,6 @@ func (v *skipState) Before() (ids []wire.ID) {
 func (v *skipState) Late(b *wire.Bundle, m *wire.Message) bool {
 	return v.GivenUp(b.ID) || v.GivenUp(m.ID) || m.ID.Height < v.LateUnder ||
 		m.Format1 && m.ID.Height < v.Format1LateUnder || m.ID.Height < v.Floor && v.Borrowed.CoversMessage(m)
-}
-
-// LateCount returns one more than the index of the highest message of b that an earlier entry may depend on, or 0.
-func (v *skipState) LateCount(b *wire.Bundle, skipped *logfile.Skips) (count int) {
-	if b.Contents.Low >= v.Above {
-		return 0
-	}
-	for i := range b.Messages {
-		m := &b.Messages[i]
-		if v.Late(b, m) && !skipped.Has(i) && (count == 0 || m.ID.Height > b.Messages[count-1].ID.Height) {
-			count = i + 1
-		}
-	}
-	return count
 }
 
 // Add applies a skip marker, and returns the IDs that it newly gives up.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/holdings"
 	"kestrel.example/skein/internal/proto/member/idempotency"
@@ -44,9 +45,9 @@ func New(config Config) *Composer { return &Composer{Config: config} }
 // Save signs a draft, and writes it to the outbox. Live says that the member follows a stream.
 //
 // The folder may be an older copy that repeats its heights, and readers that have forgotten those then know the message
-// for new by its date. One that follows a live stream needs none.
+// for new by its date. One that follows a live stream needs none, but for its first since a loss.
 func (c *Composer) Save(d wire.Draft, live bool) (*wire.Bundle, error) {
-	if !live {
+	if !live || c.Settings.Resuming {
 		d.Date = c.nextDate()
 	}
 	copy(d.Nonce[:], c.Settings.Mark[:])
@@ -59,11 +60,20 @@ func (c *Composer) Save(d wire.Draft, live bool) (*wire.Bundle, error) {
 	return b, nil
 }
 
+// Extend adds to a new message's extensions that it is the first since a loss, if it is.
+func (c *Composer) Extend(list wire.Extensions) wire.Extensions {
+	if c.Settings.Resuming {
+		return resume.Add(list, c.Settings.FirstMarkOfDevice())
+	}
+	return list
+}
+
 // nextDate gives the messages of one burst consecutive dates, so that a reader can remember exactly which it has had.
+// None is before the first since a loss, whatever the clock says, since readers would mark it late.
 func (c *Composer) nextDate() uint64 {
 	wall := c.Wall().UnixMilli()
 	if c.lastDate++; wall < c.datedAt || wall-c.datedAt > burstPause.Milliseconds() {
-		c.lastDate = max(c.lastDate, wall)
+		c.lastDate = max(c.lastDate, wall, int64(c.Settings.Written.Date))
 	}
 	c.datedAt = wall
 	return uint64(c.lastDate)

@@ -8,12 +8,12 @@ import (
 )
 
 // No wait can tell a forgotten message whose only holder nobody names from one that was never written. So a member does
-// write without it in the end. If it then turns up, the app is told: members may have read the later message first.
+// write without it in the end. If it then turns up, the app is told, and each member that has read the later message first marks it late.
 
 // maxOvertaken is how many such messages are listed.
 const maxOvertaken = 16
 
-// Wrote notes a new message, which is dated by the wall clock.
+// Wrote notes a new message.
 func (m *Machine) Wrote(w folder.Written) {
 	if m.stored.Resuming {
 		m.stored.Resuming, m.stored.Written = false, w

@@ -1,0 +1,12 @@
+# A restored member's forgotten message came after its successor, with no mark
+
+- **Found by** testers, which were models. Ann was restored while the only holder of her last messages was off and unknown to everybody else. She wrote again. When the holder returned, every other log had the older messages after the newer one, and none was marked `Late`.
+- **Cause.** That order [cannot be kept](../order-after-a-restore.md). The mark was missing because a reader could not tell such a message from a concurrent one of a second device with the same key.
+- **Fix.** A device's first message after a recovery is dated, and carries an extension with the first folder mark that the device had. Each reader stores that, and marks the device's messages that are dated earlier, or have no date and are no higher.
+- **Wrong guesses.** The first form went by the author's key, with the rule of `Status.Overtaken`. It set false marks in 7 of about 300 drawn seeds. A snapshot that is put back repeats heights, so a date must decide where there is one.
+  That left 2 of 400, both with a second device. The dates of a burst are consecutive and lag behind the clock, so a second device that kept chatting had all its lines marked. Hence the device's first mark.
+- **Tests.** `TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported` was an expected failure. `internal/store/late_test.go` has kills, sealing, two restores from one backup and a second device. The case is `restores/forgotten_message_is_marked_late`.
+  The three checkers of marks now allow one on a message whose author has lost its disk since, if the reader has had a later message of that author.
+- **Cost.** Four bytes and a date in one message, and one more small file at each reader, which is written once for each restore. Keepers can see that a device has recovered.
+- **Still open.** A snapshot of a disk that writes before it knows that it is one sends no extension. A reader would need the latest height and date of every chain in its log, in memory and across trims, which it keeps only for trimmed history.
+  `TestSnapshotReportsTheMessagesThatItHasOvertaken` expects to fail on that.
