@@ -28,7 +28,7 @@ var fates = map[string]string{
 	"Holders": "", "StampSalt": "", "TagsOnly": "",
 	"Forks": "", "Grants": "", "Unopened": "",
 	// These say which device it is.
-	"Branch": "D", "Device": "D", "EarlierScopes": "D", "KeyOnlyBefore": "D", "Line": "D", "Unstamped": "D",
+	"Branch": "D", "Device": "D", "DeviceMark": "D", "EarlierScopes": "D", "KeyOnlyBefore": "D", "Line": "D", "Unstamped": "D",
 	"UnsureUntil": "D",
 	// These describe the log, or what goes on while it is a member.
 	"Author": "L", "Bypassed": "L", "Fleet.Large": "L", "Fleet.List": "L", "Fleet.Named": "L", "Fleet.Packed": "L",
