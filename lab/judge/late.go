@@ -3,7 +3,6 @@ package judge
 import (
 	"slices"
 
-	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/lab/plan"
 )
 
@@ -27,11 +26,12 @@ func (w *worker) countLate(t *thread, life int, e event) {
 	}
 }
 
-// hasOvertaker reports whether the worker's reader has a later message by the entry's author, which has lost its disk since.
+// hasOvertaker reports whether the worker's reader has a later message by the entry's author. Unless that author had
+// forgotten the entry, this counts as a fault of order.
 func (w *worker) hasOvertaker(c *ledger, e event) bool {
 	m := &c.byRank[c.bySeq[e.seq]]
 	for rank := range w.reader.got.without(nil) {
-		if later := &c.byRank[rank]; m.author >= 0 && later.author == m.author && later.due > m.due && w.history.LostDisk(int(m.author), mono.Time(asDuration(m.due))) {
+		if later := &c.byRank[rank]; m.author >= 0 && later.author == m.author && later.due > m.due {
 			return true
 		}
 	}

@@ -189,10 +189,10 @@ func (w *twin) get(now mono.Time, phone int, m name, late bool) {
 	}
 }
 
-// overtaken reports whether a memory got a later message of m's author before m, and that author has lost its disk since m.
+// overtaken reports whether a memory got a later message of m's author before m.
 func (w *twin) overtaken(mine *memory, m name) bool {
 	s := w.sends[m]
-	return s != nil && w.history.LostDisk(s.author, s.due) && slices.ContainsFunc(mine.order[:slices.Index(mine.order, m)], func(n name) bool {
+	return s != nil && slices.ContainsFunc(mine.order[:slices.Index(mine.order, m)], func(n name) bool {
 		later := w.sends[n]
 		return n.channel == m.channel && later != nil && later.author == s.author && later.due > s.due
 	})

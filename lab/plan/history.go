@@ -100,13 +100,6 @@ func (h *History) Running(node int, now mono.Time) bool {
 	return !h.Down(node, now) && !h.Under(node, scenario.Pause, now)
 }
 
-// LostDisk reports whether a wipe or a rollback has hit node at or after since.
-func (h *History) LostDisk(node int, since mono.Time) bool {
-	return h.any(node, func(hit *Hit) bool {
-		return (hit.Kind == scenario.Wipe || hit.Kind == scenario.Rollback) && hit.At >= since
-	})
-}
-
 // Joiner reports whether a node is absent at the start.
 func (h *History) Joiner(node int) bool {
 	return h.any(node, func(hit *Hit) bool { return hit.Kind == scenario.Join })
