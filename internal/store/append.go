@@ -51,7 +51,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 
 // AppendExactly is Append, but marks no message late for being packed with one that is.
 //
-// A record marks all its messages up to a height. If that would take in a new one, the late ones are first logged
+// A record marks all its messages up to a height. If that would take in a new one, those up to there are first logged
 // alone. They may stay in the log after an error.
 func (s *Store) AppendExactly(b *wire.Bundle) error {
 	late, err := s.lateApart(b)

@@ -38,7 +38,7 @@ func (s *Store) lateCount(b *wire.Bundle, skipped *logfile.Skips) (count int) {
 	return count
 }
 
-// lateApart returns the late messages of b, if they must and can go first.
+// lateApart returns the messages of b that must be logged alone, in order: its late ones, and its lower new ones too if those follow any.
 func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	if b.Solo() || s.lateCount(b, nil) == 0 {
 		return nil, nil
@@ -49,20 +49,24 @@ func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 		return nil, err
 	}
 	var news []wire.ID
+	var low []*wire.Message
 	for i := range b.Messages {
 		switch m := &b.Messages[i]; {
 		case h.Skips.Has(i):
 		case s.isLate(b, m):
-			late = append(late, m)
+			late, low = append(late, m), append(low, m)
 		case m.ID.Height <= b.Messages[count-1].ID.Height:
-			news = append(news, m.ID)
+			news, low = append(news, m.ID), append(low, m)
 		}
 	}
 	followsNews := func(m *wire.Message) bool {
 		return slices.ContainsFunc(m.Deps, func(dep wire.ID) bool { return slices.Contains(news, dep) })
 	}
-	if len(news) == 0 || slices.ContainsFunc(late, followsNews) {
+	switch {
+	case len(news) == 0:
 		return nil, nil
+	case slices.ContainsFunc(late, followsNews):
+		return low, nil
 	}
 	return late, nil
 }

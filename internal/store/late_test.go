@@ -67,6 +67,14 @@ func TestOnlyTheDeviceThatResumedHasLateMessages(t *testing.T) {
 	same(t, "marks", marks(t, s), []bool{false, false, true, true, false, false})
 }
 
+func TestANewMessageIsNotMarkedForBeingPackedUnderALateOne(t *testing.T) {
+	t.Parallel()
+	s, root := open(t, memdisk.New(), 1), datedAt(10)
+	other := written(2, 0, 1, root.ID)
+	must(t, errors.Join(s.Append(root), s.Append(resumedAt(1000, root.ID)), s.AppendExactly(pack(nil, other, datedAt(11, other.ID))), s.Flush()))
+	same(t, "marks", marks(t, s), []bool{false, false, false, true})
+}
+
 func TestALogThatHasLostAResumptionMarksNothingThatComesBeforeItAgain(t *testing.T) {
 	t.Parallel()
 	root := datedAt(10)

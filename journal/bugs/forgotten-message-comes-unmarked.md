@@ -10,3 +10,4 @@
 - **Cost.** Four bytes and a date in one message, and one more small file at each reader, which is written once for each restore. Keepers can see that a device has recovered.
 - **Still open.** A snapshot of a disk that writes before it knows that it is one sends no extension. A reader would need the latest height and date of every chain in its log, in memory and across trims, which it keeps only for trimmed history.
   `TestSnapshotReportsTheMessagesThatItHasOvertaken` expects to fail on that.
+- **A side find.** A record marks all its messages up to a height. So another author's message was marked too if a late one in the same bundle followed it (1 of 1,500 drawn seeds). All messages up to that height are now logged one by one.
