@@ -68,8 +68,9 @@ func (r *Reader) readsPacked() bool {
 	return b != nil && !b.Solo()
 }
 
-// wrote reports whether id is a message of this node's key. Where a keeper has logged that says nothing of what else the member has.
+// wrote reports whether id holds only messages of this node's key. Where a keeper has logged that says nothing of what else the member has.
 func (r *Reader) wrote(id wire.ID) bool {
 	b := r.config.Member.Bundle(id)
-	return b != nil && b.Solo() && b.Publisher == r.config.Self
+	byOther := func(m wire.Message) bool { return m.Author != r.config.Self }
+	return b != nil && b.Publisher == r.config.Self && !slices.ContainsFunc(b.Messages, byOther)
 }
