@@ -89,6 +89,3 @@ func (s *Server) dequeue(sender *Sender) {
 	at := slices.Index(*queue, sender)
 	*queue, sender.queued = slices.Delete(*queue, at, at+1), false
 }
-
-// Favour makes the stream an Upstream one.
-func (t *Stream) Favour() { t.SetPrecedence(Upstream) }

@@ -1,0 +1,36 @@
+package keeper_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+)
+
+// heavyStream is stream at about 100 KB a second.
+func (w *world) heavyStream(d time.Duration, members []member, each func()) (longest time.Duration) {
+	turn := 0
+	return w.stream(d, members, func() {
+		turn++
+		members[turn%len(members)].send(strings.Repeat("x", 1600))
+		each()
+	})
+}
+
+func TestMirrorsGoOnServingBesideAPackerThatCannotFeedThemAll(t *testing.T) {
+	t.Parallel()
+	w, seats, members := busyCrowd(t)
+	serving := func() int { return len(mirrorsOf(w.keepers[fleet.Seats:], secret(1).Channel())) }
+	w.heavyStream(3*time.Second, members, func() {})
+	before := serving()
+	seats[0].SetKeeperUplink(5) // which carries the stream to the two other seats and two mirrors
+	w.heavyStream(6*time.Second, members, func() {
+		if serving() < before {
+			t.Fatalf("only %d of %d mirrors serve", serving(), before)
+		}
+	})
+	if wait := w.heavyStream(2*time.Second, members, func() {}); wait > 500*time.Millisecond {
+		t.Errorf("with %d mirrors a message waits for %v", before, wait)
+	}
+}
