@@ -37,3 +37,20 @@ func TestTheSeatsOfAFollowedChannelHurryUnlessTheyAreLate(t *testing.T) {
 		}
 	}
 }
+
+func TestASeatWhoseOwnLogLagsDoesNotTakeThePackerForStalled(t *testing.T) {
+	for parksFor, packs := range map[time.Duration]time.Duration{time.Second: 1140 * time.Millisecond, time.Hour: 2 * time.Second} {
+		k := &keeper{Member: holdingstest.New(t), Packer: channelserver.Packer{Followed: true, Brisk: true}}
+		k.Add(0, []*wire.Bundle{k.Write()})
+		var now mono.Time
+		for len(k.packed) == 0 {
+			if now = k.Deadline(); now.Sub(0) <= parksFor {
+				k.SiblingParked(now)
+			}
+			k.Tick(now, channelserver.Turn{Seat: 1}, k)
+		}
+		if (now.Sub(0) - packs).Abs() > 30*time.Millisecond {
+			t.Errorf("if the packer's bundles are parked for %v, it packs after %v", parksFor, now.Sub(0))
+		}
+	}
+}

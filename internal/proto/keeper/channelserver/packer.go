@@ -67,6 +67,8 @@ type Packer struct {
 	crowdedUntil mono.Time
 	// Another node last packed one of them at othersAt. The latest that any other has packed came at othersUpTo.
 	othersAt, othersUpTo mono.Time
+	// parkedAt is when a sibling's bundle last came that the log could not take yet, or 0.
+	parkedAt mono.Time
 	// usual is about how long the oldest deposit has lately waited here for another node's bundle.
 	usual time.Duration
 	// None is forwarded before forwardAt.

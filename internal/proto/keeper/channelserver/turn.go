@@ -66,8 +66,8 @@ func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 		return true
 	}
 	wait := idleFor
-	if p.Followed {
-		wait = p.coverWait(p.gathersFor(turn))
+	if quick := p.coverWait(p.gathersFor(turn)); p.Followed && (p.parkedAt == 0 || now.Sub(p.parkedAt) > quick) {
+		wait = quick
 	}
 	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(wait)
 	return idle || p.covers(now) && !turn.Behind || (d.forwarded || turn.First) && p.passed(turn, d)
@@ -95,6 +95,9 @@ func (p *Packer) noteWait(wait time.Duration) {
 		p.usual += excess / usualFall
 	}
 }
+
+// SiblingParked notes that a sibling's bundle has come, and waits for something that the log lacks. So that sibling has not stalled.
+func (p *Packer) SiblingParked(now mono.Time) { p.parkedAt = now }
 
 // PackedTwice notes that a sibling's bundle has brought messages which the log had. So that sibling is at work, though a keeper
 // that covers for it has packed its deposits first.
