@@ -35,6 +35,8 @@ const (
 	forwardStep = 10 * time.Millisecond
 	// A bundle may not cite the last until that is on disk. With a backlog, the packer looks every backlogStep whether it is.
 	backlogStep = 2 * time.Millisecond
+	// A backlog is remembered for floodMemory.
+	floodMemory = time.Second
 	// Messages are forwarded at most every forwardEvery, in a call of about forwardBytes.
 	forwardEvery, forwardBytes = 100 * time.Millisecond, 128 << 10
 )
@@ -61,8 +63,10 @@ type Packer struct {
 	// news holds the IDs that have entered the log since the last Tick.
 	news map[wire.ID]bool
 	// backlog is true if the last bundle had no room for all that were due.
-	backlog  bool
-	deposits flow.Meter
+	backlog bool
+	// Until floodedUntil more is deposited than the mesh's carrier can take, so the packer does not wait for that.
+	floodedUntil mono.Time
+	deposits     flow.Meter
 	// crowdedUntil is until when their rate counts as high.
 	crowdedUntil mono.Time
 	// Another node last packed one of them at othersAt. The latest that any other has packed came at othersUpTo.
@@ -158,7 +162,7 @@ func (p *Packer) Waits() bool { return len(p.unpacked) > 0 }
 
 // Tick publishes as many as one bundle holds, once the oldest is due. It returns those that are to be forwarded to the packer.
 func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*wire.Bundle) {
-	wait := p.gathersFor(turn)
+	wait := p.gathersFor(now, turn)
 	defer p.planTick(now, wait)
 	if turn.Syncing {
 		return nil
@@ -184,7 +188,7 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 
 func (p *Packer) planTick(now mono.Time, wait time.Duration) {
 	if p.packAt = now.Add(wait / 4); p.backlog {
-		p.packAt = now.Add(backlogStep)
+		p.packAt, p.floodedUntil = now.Add(backlogStep), now.Add(floodMemory)
 	}
 }
 
@@ -212,13 +216,13 @@ func (p *Packer) takeNews(now mono.Time) {
 }
 
 // gathersFor returns how long the oldest deposit waits for others to share its bundle.
-func (p *Packer) gathersFor(turn Turn) time.Duration {
+func (p *Packer) gathersFor(now mono.Time, turn Turn) time.Duration {
 	switch {
 	case p.hurries(turn) && p.Brisk:
 		return briskWait
 	case p.hurries(turn):
 		return leastPackWait
-	case turn.Carries && !p.Followed:
+	case turn.Carries && !p.Followed && now >= p.floodedUntil:
 		return longestPackWait
 	}
 	return min(max(leastPackWait, turn.Trip/2), longestPackWait)

@@ -66,7 +66,7 @@ func (p *Packer) isOwn(now mono.Time, turn Turn, d deposit) bool {
 		return true
 	}
 	wait := idleFor
-	if quick := p.coverWait(p.gathersFor(turn)); p.Followed && (p.parkedAt == 0 || now.Sub(p.parkedAt) > quick) {
+	if quick := p.coverWait(p.gathersFor(now, turn)); p.Followed && (p.parkedAt == 0 || now.Sub(p.parkedAt) > quick) {
 		wait = quick
 	}
 	idle := !turn.Behind && now.Sub(max(p.othersAt, d.at)) > turn.patience(wait)
@@ -103,7 +103,7 @@ func (p *Packer) SiblingParked(now mono.Time) { p.parkedAt = now }
 // that covers for it has packed its deposits first.
 func (p *Packer) PackedTwice(now mono.Time) {
 	if p.coversFrom != 0 {
-		p.noteWait(now.Sub(p.coversFrom) + p.coverWait(p.gathersFor(Turn{})))
+		p.noteWait(now.Sub(p.coversFrom) + p.coverWait(p.gathersFor(now, Turn{})))
 	}
 	p.othersAt, p.coversFrom = now, 0
 }
