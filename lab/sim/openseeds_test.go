@@ -44,3 +44,13 @@ func TestSeedInWhichAMirrorReadsARedactedTextThatIsParked(t *testing.T) {
 		t.Errorf("%.200v", err)
 	}
 }
+
+// A moderator redacts mentions and is demoted. They stand again, without their texts.
+func TestSeedInWhichErasedMentionsStandAgain(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	_, err := Drawing{Size: 1, MockCiphers: true, Attached: true, Previews: true, Mentions: true}.Try(t.Context(), 133600113)
+	if err != nil {
+		t.Errorf("%.200v", err)
+	}
+}

@@ -59,6 +59,8 @@ func (p *Pusher) postAlert(now mono.Time, id laneID, row *subscriber) bool {
 		a.state, a.predates = alertDropped, true
 	case !p.channel.Serves(row.Device) || !p.channel.Shows(a.header):
 		a.state = alertDropped
+	case b != nil && b.HasErased: // its Redact has become void, but the text is gone
+		a.state = alertDropped
 	}
 	if !a.open() {
 		row.alerts = row.alerts[1:]
