@@ -6,14 +6,15 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"path"
+	"maps"
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
 )
 
-// On a full disk a spoiled journal can neither be emptied nor take a release. A folder's items are then turned into releases
-// where they stand, and their bodies zeroed. Each step changes one half of a zone, and a replay can do with the other.
+// On a full disk a spoiled journal can neither be emptied nor take a release. The items of all settled files are then turned into
+// releases where they stand, and their bodies zeroed. Each step changes one half of a zone, and a replay can do with the other.
+// That reads both zones whole, so it is done for all folders at once: a keeper may have to scrub thousands in one commit.
 
 // mishaps is what has gone wrong in the present zones.
 type mishaps struct {
@@ -22,35 +23,37 @@ type mishaps struct {
 	failedAt int64
 	// unsynced is true after a scrub has failed. The system may then show bytes that it will never write.
 	unsynced bool
+	// noRoom is true if a scrub has found the disk full since the commit was planned.
+	noRoom bool
+	// swept is true once the zones have no bodies but those of held files.
+	swept bool
 }
 
-// scrubInPlace does that for a folder whose files are all settled. The caller holds writing.
+// scrubInPlace settles a folder's files, and does that unless it has been done for them. The caller holds writing.
 func (j *Journal) scrubInPlace(dir string) error {
+	files := j.pick(scrubbedWith(dir))
+	if err := j.settleAll(files); err != nil || len(files) == 0 && j.swept {
+		return err
+	}
+	owed := map[string]bool{}
+	for _, f := range j.pick(isOwed) {
+		owed[f.name] = true
+	}
 	for _, name := range zoneNames {
 		file, err := j.FS.Open(name)
 		if err == nil {
-			err = errors.Join(j.scrubZone(file, j.scrubbedNames(dir)), file.Close())
+			err = errors.Join(j.scrubZone(file, func(name string) bool { return !owed[name] }), file.Close())
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			j.unsynced = true
+			j.unsynced, j.swept = true, false
 			return err
 		}
 	}
-	j.unsynced = false
+	j.unsynced, j.swept = false, true
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for _, f := range j.held(scrubbedWith(dir)) {
-		delete(j.files, f.name)
-	}
+	maps.DeleteFunc(j.files, func(name string, _ *heldFile) bool { return !owed[name] })
 	return nil
-}
-
-func (j *Journal) scrubbedNames(dir string) func(string) bool {
-	held := map[string]bool{}
-	for _, f := range j.pick(scrubbedWith(dir)) {
-		held[f.name] = true
-	}
-	return func(name string) bool { return held[name] || path.Dir(name) == dir }
 }
 
 func (j *Journal) scrubZone(file disk.File, pick func(name string) bool) error {

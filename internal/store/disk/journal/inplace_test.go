@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -66,4 +67,38 @@ func TestScrubNeedsNoRoomAndLosesNothingElse(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A keeper on a full disk scrubs each of its channels in one commit. Its zones take up to 128 MB.
+func TestManyScrubsOfAFullDiskReadTheZonesOnce(t *testing.T) {
+	t.Parallel()
+	o := newOwner(40)
+	for books := range slices.Chunk(o.books, 4) {
+		check(o.commit(100, books...))
+	}
+	opened := 0
+	o.disk.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpOpen && name == zoneNames[0] {
+			opened++
+		}
+		if op == memdisk.OpCreate {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	if err := o.Empty(); !errors.Is(err, disk.ErrFull) {
+		t.Fatalf("emptying gives %v", err)
+	}
+	for _, b := range o.books {
+		check(o.Scrub(b.dir))
+	}
+	if opened > 2 {
+		t.Errorf("a zone was opened %d times", opened)
+	}
+	o.disk.SetHook(nil)
+	o.disk.PowerLoss(nil)
+	if bytes.Contains(append(contentOf(o.disk, zoneNames[0]), contentOf(o.disk, zoneNames[1])...), []byte("<book")) {
+		t.Error("a text is left")
+	}
+	check(o.restart(o.disk, false))
 }

@@ -1,0 +1,11 @@
+# A full keeper spun on its journal, and hardly expired anything
+
+- **Found by** a model acting as tester (`cases/disk_full/full_keeper_expires_many_channels.py`).
+- **How it showed** (real). A keeper with 400 short channels had its volume filled. A minute after everything had expired it still had all 400 messages, and it used 0.9 cores throughout.
+- **A wrong guess.** Trimming a small channel writes more blocks than it frees, so we suspected the reserve and the channels' probes. The reserve does run out, but trimming in place copes with that.
+- **Cause.** A goroutine dump showed it. Each commit took about 25 s. On a full disk the journal cannot be emptied, since some of its notes have no files yet. Every channel that trims has the journal scrubbed of its folder.
+  Each of those scrubs tried to empty the journal, which read both zones, and then read them again to zero that one folder's items. The zones had 64 MB each, and a channel needs several such commits.
+- **Fix.** One pass in place releases all files that are settled, so the other channels find nothing left to scrub. Only a commit's first scrub tries to empty the journal. And that try no longer reads the zones if only notes are owed, since those are in memory.
+- **Result** (real, on two cores of a busy machine). All 400 were gone 13 s after their expiry, for 0.3 cores.
+- **Test.** `TestManyScrubsOfAFullDiskReadTheZonesOnce` fails without the fix, with 81 openings of a zone.
+- **Left.** Each channel still probes the full disk once a second, and each commit tries once to write the notes.
