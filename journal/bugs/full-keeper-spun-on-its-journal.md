@@ -9,3 +9,9 @@
 - **Result** (real, on two cores of a busy machine). All 400 were gone 13 s after their expiry, for 0.3 cores.
 - **Test.** `TestManyScrubsOfAFullDiskReadTheZonesOnce` fails without the fix, with 81 openings of a zone.
 - **Left.** Each channel still probes the full disk once a second, and each commit tries once to write the notes.
+
+## A scrub in place trusted a removal that was not durable
+
+A sweep of 1,500 seeds of `TestNoFailureOrCrashLosesACommit` after that fix failed at seed 1271. The earlier code passes that seed, but has the fault too.
+A try to empty the journal had removed both zones, and then failed to sync the folder. The scrub found no zones, and took that for success. A power loss brought them back, with the scrubbed texts and with an entry whose commit had failed.
+A scrub in place now syncs the folder first. `TestAScrubInPlaceFailsUntilTheZonesNamesAreDurable` fails without that, on the earlier code too.

@@ -35,6 +35,10 @@ func (j *Journal) scrubInPlace(dir string) error {
 	if err := j.settleAll(files); err != nil || len(files) == 0 && j.swept {
 		return err
 	}
+	// A failed try to empty the journal may have removed or replaced a zone, which a power loss would bring back as it was.
+	if err := j.SyncDir("."); err != nil {
+		return err
+	}
 	owed := map[string]bool{}
 	for _, f := range j.pick(isOwed) {
 		owed[f.name] = true

@@ -102,3 +102,25 @@ func TestManyScrubsOfAFullDiskReadTheZonesOnce(t *testing.T) {
 	}
 	check(o.restart(o.disk, false))
 }
+
+// The zones have been removed, but a power loss can still bring them back.
+func TestAScrubInPlaceFailsUntilTheZonesNamesAreDurable(t *testing.T) {
+	t.Parallel()
+	o := newOwner(1)
+	check(o.commit(100, o.books...))
+	o.disk.SetHook(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSyncDir && name == "." {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	if o.Empty() == nil {
+		t.Fatal("it has been emptied")
+	}
+	err := o.Scrub(o.books[0].dir)
+	o.disk.SetHook(nil)
+	o.disk.PowerLoss(nil)
+	if err == nil && bytes.Contains(append(contentOf(o.disk, zoneNames[0]), contentOf(o.disk, zoneNames[1])...), []byte("<book0")) {
+		t.Error("the scrub has succeeded, and the text is back")
+	}
+}
