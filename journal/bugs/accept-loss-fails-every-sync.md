@@ -59,3 +59,14 @@ It is still only a part of a fix. `Sync` fails again when either sound keeper is
 
 Another model read the case and the four looks, and found no safe fix either. It tried one further idea on paper: a `Sync` could succeed if all that it lacks is parked behind a reported ID.
 But that also passes a kept question that two keepers have lost, so the app would be told that it has everything while it lacks a confirmed message. The expected failure stays.
+
+## Why it stays open
+
+Four rules meet here, and a `Sync` that succeeds would have to break one:
+
+1. The sequels may be the only copies of confirmed messages, so after `accept-loss` they must reach a second keeper (`TestSequelsOutlastAnAcceptedLoss`).
+2. A message is kept once two keepers have it on disk.
+3. A `Sync` by keepers has every kept message in the log.
+4. A member logs nothing past a missing message until its own app gives that up.
+
+The designs above each break one of them, or redefine "kept" with a second store at keepers. That store is a new feature, and helps only until one app gives the record up and writes.
