@@ -6,7 +6,7 @@
 - **Cause.** A goroutine dump showed it. Each commit took about 25 s. On a full disk the journal cannot be emptied, since some of its notes have no files yet. Every channel that trims has the journal scrubbed of its folder.
   Each of those scrubs tried to empty the journal, which read both zones, and then read them again to zero that one folder's items. The zones had 64 MB each, and a channel needs several such commits.
 - **Fix.** One pass in place releases all files that are settled, so the other channels find nothing left to scrub. Only a commit's first scrub tries to empty the journal. And that try no longer reads the zones if only notes are owed, since those are in memory.
-- **Result** (real, on two cores of a busy machine). All 400 were gone 13 s after their expiry, for 0.3 cores.
+- **Result** (real, on two cores of a busy machine). All 400 were gone 13 s after their expiry, for 0.3 cores. Two more runs took 5 s, and 49 s beside three other cases on the same cores.
 - **Test.** `TestManyScrubsOfAFullDiskReadTheZonesOnce` fails without the fix, with 81 openings of a zone.
 - **Left.** Each channel still probes the full disk once a second, and each commit tries once to write the notes.
 
