@@ -19,7 +19,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/format/pushbody"
@@ -31,6 +30,8 @@ const (
 	postTimeout = 5 * time.Second
 	// dialTimeout is shared among the gateway's addresses. A dial that outlasts its request serves the next.
 	dialTimeout = 10 * time.Second
+	// throttledWait is what a service asks for by a 429 with no Retry-After.
+	throttledWait = time.Minute
 	// timeToLive is for how many seconds a gateway holds a push for a phone that is off.
 	timeToLive = "86400"
 	// idleConnections lets each of a keeper's posts keep its connection.
@@ -44,9 +45,11 @@ type Gateway struct {
 	// authorize returns the Authorization header for an origin, or "".
 	authorize func(origin string) (string, error)
 	client    *http.Client
-	// proxy is the one that HTTPS_PROXY names, or nil. Each post that gets no answer changes whether it is used.
-	proxy   *url.URL
-	proxied atomic.Bool
+	// service is true for a browser's or a phone's own, and false for the operator's.
+	service bool
+	// proxy is the one that HTTPS_PROXY names, or nil. Routes says for which hosts it is used.
+	proxy  *url.URL
+	routes routes
 	// params holds the names of the query parameters that are passed on from an endpoint.
 	params []string
 }
@@ -90,8 +93,8 @@ func newGateway(base *url.URL, authorize func(origin string) (string, error), pa
 	return g
 }
 
-func (g *Gateway) currentProxy(*http.Request) (proxy *url.URL, _ error) {
-	if g.proxied.Load() {
+func (g *Gateway) currentProxy(request *http.Request) (proxy *url.URL, _ error) {
+	if g.routes.proxied(request.URL.Host) {
 		proxy = g.proxy
 	}
 	return proxy, nil
@@ -127,6 +130,9 @@ func (g *Gateway) Post(p push.Push) push.Result {
 		return push.Result{Outcome: push.Unanswered, Cause: cmp.Or(errors.Unwrap(err), err).Error()} // the outer error quotes the endpoint
 	}
 	result := a.result()
+	if g.service && a.status == http.StatusTooManyRequests {
+		result.Wait = cmp.Or(result.Wait, throttledWait)
+	}
 	if shortened && (result.Outcome == push.Gone || result.Outcome == push.Refused) {
 		// The gateway has not seen the whole endpoint, so its answer must not end the subscription.
 		return push.Result{Outcome: push.Refused, Wait: result.Wait, Cause: fmt.Sprintf("the gateway answers %d to an endpoint whose query was shortened; --push-param lists the parameters to keep", a.status)}
@@ -176,21 +182,30 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
-	// The topic lets a channel's later push replace one that still waits, and links no two devices.
-	topic := hmac.New(sha256.New, p.Auth)
-	if topic.Write(p.Channel[:]); p.Mention { // only its own reminder may replace it
-		topic.Write(p.ID.Hash[:])
-	}
 	request.Header = http.Header{
 		"Content-Encoding": {"aes128gcm"}, "Content-Type": {"application/octet-stream"},
-		"Ttl": {timeToLive}, "Urgency": {"high"}, "Topic": {base64.RawURLEncoding.EncodeToString(topic.Sum(nil)[:12])},
+		"Ttl": {timeToLive}, "Urgency": {"high"},
 	}
-	proxied := g.proxied.Load()
+	if !g.service || !p.First {
+		request.Header.Set("Topic", topicOf(p))
+	}
+	proxied := g.routes.proxied(request.URL.Host)
 	a, err := g.do(request)
-	if err != nil {
-		g.proxied.Store(!proxied)
-	}
+	g.routes.note(request.URL.Host, proxied, err == nil)
 	return a, err
+}
+
+// topicOf returns the header that lets a channel's later push replace one that still waits. It links no two devices.
+//
+// FCM stores only four topics for a device, and delays all pushes with a topic once there have been twenty. So a service gets
+// one only with a push that the device can do without.
+func topicOf(p push.Push) string {
+	topic := hmac.New(sha256.New, p.Auth)
+	topic.Write(p.Channel[:])
+	if p.Mention { // only its own reminder may replace it
+		topic.Write(p.ID.Hash[:])
+	}
+	return base64.RawURLEncoding.EncodeToString(topic.Sum(nil)[:12])
 }
 
 func (g *Gateway) do(request *http.Request) (answer, error) {

@@ -29,7 +29,9 @@ func NewService(address string, vapid *VAPID, params ...string) (*Gateway, error
 	case strings.Contains(domain, "*") || wild && !wildcardDomain.MatchString(domain):
 		return nil, errors.New("a push service's wildcard must be its first label, before a domain, as in https://*.push.example.org/")
 	}
-	return newGateway(base, vapid.header, params), nil
+	g := newGateway(base, vapid.header, params)
+	g.service = true
+	return g, nil
 }
 
 var (

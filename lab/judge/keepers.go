@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,13 +25,14 @@ type push struct {
 
 // keeperTally is the part of a tally that is about keepers.
 type keeperTally struct {
-	FalselySynced, Unpushed, Mispushed, PushWakes int64
-	Upload                                        rate
+	FalselySynced, Unpushed, UnpushedEarly, Mispushed, PushWakes int64
+	Upload                                                       rate
 }
 
 func (k *keeperTally) merge(other *keeperTally) {
 	k.FalselySynced += other.FalselySynced
 	k.Unpushed += other.Unpushed
+	k.UnpushedEarly += other.UnpushedEarly
 	k.Mispushed += other.Mispushed
 	k.PushWakes += other.PushWakes
 	k.Upload.merge(&other.Upload)
@@ -55,6 +57,9 @@ func (r *Recorder) Pushed(now mono.Time, channel, phone int, seq plan.Seq, delay
 // PushWoke notes that a push has woken the phone.
 func (r *Recorder) PushWoke() { r.put(opPushWoke) }
 
+// Subscribed notes that the app's subscription to all of a channel's messages has succeeded.
+func (r *Recorder) Subscribed(now mono.Time, channel int) { r.note(now, opSubscribed, channel, 0, 0) }
+
 // applyKeeping takes in one of those records, and reports whether it makes sense.
 func (s *story) applyKeeping(code op, args [4]int64, at int64, t *thread) bool {
 	switch {
@@ -65,6 +70,8 @@ func (s *story) applyKeeping(code op, args [4]int64, at int64, t *thread) bool {
 		t.keeperSyncs = append(t.keeperSyncs, look{at: args[0], end: at})
 	case code == opPushed && t.knows(args[1]):
 		s.pushes = append(s.pushes, push{int(args[0]), t.channel, uint32(args[1]), at, at + args[2]})
+	case code == opSubscribed && t != nil:
+		t.subscribedAt = cmp.Or(t.subscribedAt, at)
 	case code == opPushWoke:
 		s.pushWakes++
 	default:
@@ -158,7 +165,11 @@ func (w *worker) countPushes(t *thread) {
 			if at, kept := c.Kept[s.Seq]; kept && !unpushed && w.owedPush(pushes, asleep, at) {
 				unpushed = true
 				total.Keeping.Unpushed++
-				w.cite("slept from %v with no push for message %d of channel %d, kept at %v", asDuration(asleep.From), s.Seq, t.channel, asDuration(at))
+				early := t.subscribedAt == 0 || t.subscribedAt > at
+				if early {
+					total.Keeping.UnpushedEarly++
+				}
+				w.cite("slept from %v with no push for message %d of channel %d, kept at %v; Subscribe had returned by then: %v", asDuration(asleep.From), s.Seq, t.channel, asDuration(at), !early)
 			}
 		}
 	}
@@ -199,6 +210,7 @@ func (w *worker) owedPush(pushes []push, asleep span, keptAt int64) bool {
 func (x *Examiner) reportKeeping(r *report.Report) {
 	k := &x.tally.Keeping
 	r.Promises.FalselySynced, r.Promises.Unpushed, r.Promises.Mispushed = k.FalselySynced, k.Unpushed, k.Mispushed
+	r.UnpushedBeforeSubscribed = k.UnpushedEarly
 	pushes := 0
 	for _, made := range x.facts.Pushes {
 		pushes += len(made)

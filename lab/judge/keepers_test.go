@@ -28,6 +28,17 @@ func kept(t *testing.T) *stage {
 	return s
 }
 
+func TestAMissedPushSaysWhetherSubscribeHadReturned(t *testing.T) {
+	for returned, want := range map[float64]int64{2: 0, 10: 1} {
+		s := kept(t)
+		s.phones[cat].Subscribed(at(returned), 0)
+		s.phones[cat].Woke(at(40))
+		if r := s.judge(t); r.Promises.Unpushed != 1 || r.UnpushedBeforeSubscribed != want {
+			t.Errorf("with a return at %v s: %d unpushed, %d of them before it", returned, r.Promises.Unpushed, r.UnpushedBeforeSubscribed)
+		}
+	}
+}
+
 func TestKeepersPromises(t *testing.T) {
 	for name, c := range map[string]struct {
 		play func(*stage)

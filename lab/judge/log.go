@@ -45,6 +45,7 @@ const (
 	opPreviewed   // Seq, 0
 	opMentions    // Seq, phone
 	opListens     // 1 if it is promised pushes, 0
+	opSubscribed  // 0, 0
 	firstGot
 )
 
@@ -64,7 +65,7 @@ var operands = [firstGot]int{
 	opTime: 1, opChannel: 1, opSending: 2, opSent: 2, opRefused: 2, opConfirmed: 2, opMissing: 2, opSetBack: 2,
 	opHolder: 1, opStored: 3, opRepair: 3, opUsage: 3, opTraffic: 4, opSkipped: 3, opGaveUp: 1, opKeeps: 1,
 	opMarked: 1, opRetry: 2, opNap: 2, opLook: 2, opLookCost: 2, opKept: 3, opKeeperSync: 2, opPushed: 3,
-	opEncoded: 2, opBundleBytes: 2, opDiscarded: 1, opPreviewed: 2, opMentions: 2, opListens: 2,
+	opEncoded: 2, opBundleBytes: 2, opDiscarded: 1, opPreviewed: 2, opMentions: 2, opListens: 2, opSubscribed: 2,
 }
 
 // parse reads a log into s. It ignores a last record that is cut short.

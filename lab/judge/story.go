@@ -32,7 +32,9 @@ type story struct {
 
 // thread is the part of a story that lies in one channel.
 type thread struct {
-	listening          listening
+	listening listening
+	// subscribedAt is when a call of Subscribe first succeeded, or 0.
+	subscribedAt       int64
 	channel, messages  int
 	events             []event
 	stored, kept       []event
@@ -180,7 +182,7 @@ func (s *story) apply(code op, args [4]int64, at int64, t *thread) bool {
 		t.stored = append(t.stored, event{at: args[2], seq: uint32(args[1])})
 	case opNap, opLook, opLookCost:
 		return s.applySleep(code, args, at, t)
-	case opKept, opKeeperSync, opPushed, opPushWoke:
+	case opKept, opKeeperSync, opPushed, opPushWoke, opSubscribed:
 		return s.applyKeeping(code, args, at, t)
 	case opMentions, opListens:
 		return s.applyMentioning(code, args, at, t)

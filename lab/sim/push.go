@@ -54,7 +54,11 @@ func (m *member) subscribe(s *seat) {
 	}
 	m.at(m.clock, func(mono.Time) {
 		if m.node != nil && !m.frozen && !s.left {
-			s.channel.Subscribe(m.mono(), pushes.Target{Endpoint: strconv.Itoa(m.index)}, func(error) {}) // the judge misses the pushes
+			s.channel.Subscribe(m.mono(), pushes.Target{Endpoint: strconv.Itoa(m.index)}, func(err error) {
+				if err == nil { // otherwise the judge misses the pushes
+					m.recorder.Subscribed(m.clock, s.index)
+				}
+			})
 			m.settle()
 		}
 	})

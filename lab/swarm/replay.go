@@ -129,6 +129,8 @@ func (n entering) enter(e record.Event) {
 		}
 	case record.Pushed:
 		r.Pushed(e.At, channel, int(e.Phone), e.Seq, e.Then.Sub(e.At))
+	case record.Subscribed:
+		r.Subscribed(e.At, channel)
 	case record.PushWoke:
 		r.PushWoke()
 	case record.Kept:

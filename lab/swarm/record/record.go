@@ -47,6 +47,7 @@ const (
 	PushWoke                     // a push has woken a channel
 	EndedAsleep                  // the process was ended, for a sleep that was due at Then
 	Joined                       // in the warm-up, the channel is synced and has its fleet
+	Subscribed                   // a call of Subscribe has succeeded
 )
 
 // Position is where an app stands in a channel's log.

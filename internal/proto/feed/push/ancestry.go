@@ -14,22 +14,21 @@ const maxWalk = 1 << 14
 
 // comparison is the last result of hasAll. Most devices name the same heads, so one walk serves them all.
 type comparison struct {
-	heads, extra []wire.ID
+	known, extra []wire.ID
 	hasAll       bool
 }
 
 // hasAll reports whether a device with some heads has every message of the log.
 func (p *Pusher) hasAll(known []wire.ID) bool {
-	heads := p.channel.Heads()
-	extra := slices.DeleteFunc(slices.Clone(heads), func(id wire.ID) bool { return slices.Contains(known, id) })
+	extra := slices.DeleteFunc(slices.Clone(p.channel.Heads()), func(id wire.ID) bool { return slices.Contains(known, id) })
 	if len(extra) == 0 {
 		return true
 	}
-	if slices.ContainsFunc(known, func(id wire.ID) bool { return !p.channel.Had(id) }) {
+	if !p.hasHeads(known) {
 		return false
 	}
-	if last := &p.compared; !slices.Equal(last.heads, heads) || !slices.Equal(last.extra, extra) {
-		*last = comparison{slices.Clone(heads), extra, addsNoMessage(heads, extra, p.channel.Get)}
+	if last := &p.compared; !slices.Equal(last.known, known) || !slices.Equal(last.extra, extra) {
+		*last = comparison{known, extra, addsNoMessage(slices.Concat(known, extra), extra, p.channel.Get)}
 	}
 	return p.compared.hasAll
 }

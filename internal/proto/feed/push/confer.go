@@ -30,6 +30,7 @@ const (
 // The first byte of a question. The first release with keepers leaves out what is in brackets.
 //
 //	1 | digest[8] | heads | (all rows' digest[8])   answer: stage | digest[8] | (all rows' digest[8] | if it has pushed all: the last entry's age in ms | or finds it too old[1] | the IDs of its last pushes)
+//	  | (1, if it takes stuck rows)                 or: stage + namesStuck | both digests | the hashes[8] of the rows that it cannot reach
 //	2 | first row | digests[8] | (scope)            answer: next row | rows
 //	(3)                                             answer: too many[1] | the hashes[8] of the rows that may be owed reminders
 //
@@ -45,6 +46,8 @@ const (
 	// pushing and pushed are only for a sibling whose table is the same.
 	pushing
 	pushed
+	// namesStuck is added to holding or pushing if rows follow that the sibling cannot reach (standin.go).
+	namesStuck stage = 0x80
 )
 
 type conferring struct {
@@ -65,9 +68,10 @@ type conferring struct {
 type sibling struct {
 	cancel  func() // nil unless it is being asked
 	askedAt mono.Time
-	// stage is its last answer, to a question that was put when the log ended at end.
-	stage stage
-	end   uint64
+	// stage is its last answer, which came at heardAt, to a question that was put when the log ended at end.
+	stage   stage
+	heardAt mono.Time
+	end     uint64
 	// expired is the last such end that it has found too old to push.
 	expired uint64
 	// copied is true once this keeper has had all its rows, and alike while their tables are known to be the same.
@@ -196,9 +200,13 @@ func (p *Pusher) ask(now mono.Time, seat int, question []byte, done func(mono.Ti
 func (p *Pusher) askStage(now mono.Time, seat int, end uint64) {
 	own := [scopes]uint64{p.table.digest(latestRows), p.table.digest(allRows)}
 	question := wire.AppendIDs(binary.BigEndian.AppendUint64([]byte{askStage}, own[latestRows]), p.channel.Heads())
-	p.ask(now, seat, binary.BigEndian.AppendUint64(question, own[allRows]), func(now mono.Time, r *wire.Reader) {
+	p.ask(now, seat, append(binary.BigEndian.AppendUint64(question, own[allRows]), 1), func(now mono.Time, r *wire.Reader) {
 		s, at := &p.siblings[seat], stage(r.Byte())
 		theirs, of := widest(r.Uint64(), r)
+		if at&namesStuck != 0 {
+			p.standIn(now, seat, r, end)
+			at, *r = at-namesStuck, wire.Reader{}
+		}
 		finished, age := r.Len() > 0, time.Duration(r.Count(int(stale.Milliseconds())))*time.Millisecond
 		if r.Byte() == 1 { // its clock may have been set, so it takes both siblings' to date what this keeper has copied
 			self, _ := p.channel.Seat()
@@ -272,7 +280,7 @@ func (p *Pusher) noteStage(now mono.Time, seat int, at stage, end uint64) {
 		p.covered = end
 	}
 	s := &p.siblings[seat]
-	p.informed, s.copied, s.stage, s.end = true, true, at, end
+	p.informed, s.copied, s.stage, s.heardAt, s.end = true, true, at, now, end
 }
 
 // askRows copies the parts of a sibling's table that differ, from one of its rows on.
@@ -309,7 +317,8 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	}
 	theirs, heads := r.Uint64(), r.IDs(nil, 1<<14)
 	theirs, of := widest(theirs, &r)
-	at, alike := p.stageWith(now, heads), theirs == p.table.digest(of)
+	takesStuck := r.Byte() == 1
+	at, alike := p.stageWith(now, heads, takesStuck), theirs == p.table.digest(of)
 	answer := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest(latestRows)), p.table.digest(allRows))
 	if at == pushed && len(p.table.rows) > 0 {
 		answer = binary.AppendUvarint(answer, uint64(p.age(now, p.channel.End()).Milliseconds()))
@@ -323,6 +332,15 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 			answer = wire.AppendID(answer, id)
 		}
 	}
+	if takesStuck && (at == holding || at == pushing) && alike {
+		switch stuck := p.stuckRows(now); {
+		case len(stuck) > rowBytes:
+			answer[0] = byte(holding)
+		case len(stuck) > 0:
+			answer = append(answer, stuck...)
+			answer[0] = byte(at + namesStuck)
+		}
+	}
 	if !alike {
 		answer[0], p.siblings[seat].alike = byte(min(at, holding)), false
 		p.wake(now)
@@ -330,13 +348,13 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	return answer
 }
 
-// stageWith returns this keeper's, for its own table.
-func (p *Pusher) stageWith(now mono.Time, heads []wire.ID) stage {
+// stageWith returns this keeper's, for its own table. A sibling that takes stuck rows need not push to all, once all have been tried.
+func (p *Pusher) stageWith(now mono.Time, heads []wire.ID, takesStuck bool) stage {
 	done := p.covered >= p.channel.End()
 	switch _, acts := p.channel.Seat(); {
 	case slices.ContainsFunc(heads, func(id wire.ID) bool { return !p.channel.Had(id) }):
 		return lacking
-	case p.partial || !p.channel.Informed() || p.unreached(now):
+	case p.partial || !p.channel.Informed() || p.unreached(now) && (!takesStuck || len(p.queues[mainLane]) > 0):
 	case done && p.pending == 0:
 		return pushed
 	case done || acts:

@@ -14,7 +14,7 @@ import (
 const (
 	// MaxKnown is how many heads it may name.
 	MaxKnown = 8
-	// A push waits for up to knownWait after the subscription or the last growth of the log, and is looked at every knownCheck.
+	// A push waits for up to knownWait after the subscription or the last growth of the log under those heads, and is looked at every knownCheck.
 	knownWait, knownCheck = 20 * time.Second, 250 * time.Millisecond
 )
 
@@ -31,9 +31,9 @@ func (k *known) mayCover(id wire.ID) bool {
 	return len(k.heads) > 0 && id.Height <= k.heads[len(k.heads)-1].Height
 }
 
-// extend has pushes wait for longer if the log has grown, since history may still be arriving.
-func (k *known) extend(now mono.Time, end uint64) {
-	if end > k.end {
+// extend has pushes wait for longer if the log has grown under the heads, since history may still be arriving.
+func (k *known) extend(now mono.Time, log Channel) {
+	if end := log.End(); end > k.end && slices.ContainsFunc(log.Heads(), k.mayCover) {
 		k.until, k.end = now.Add(knownWait), end
 	}
 }
@@ -69,7 +69,7 @@ func (p *Pusher) takeKnown(now mono.Time, of word, encoded []byte) {
 // holdsBack reports whether a subscriber may have a notice's message. It has then been put back, or owed nothing.
 func (p *Pusher) holdsBack(now mono.Time, row *subscriber, n *notice) bool {
 	heads := row.known.heads
-	row.known.extend(now, p.channel.End())
+	row.known.extend(now, p.channel)
 	switch {
 	case !row.known.mayCover(n.Message.ID):
 	case p.hasAll(heads):

@@ -147,6 +147,7 @@ func (q *inquiry) take(now mono.Time, answer []byte) {
 
 // stillOwed closes an alert that needs no push any more, and reports whether it is open.
 func (p *Pusher) stillOwed(now mono.Time, a *alert) bool {
+	p.settleRead(a.row)
 	switch row := a.row; {
 	case !a.open():
 	case !row.wantsPushes() || now.Sub(a.keptAt) >= stale || a.keptAt < row.mentionsSince:
@@ -260,14 +261,12 @@ func (p *Pusher) progressOfForgotten(now mono.Time, e Entry, age time.Duration, 
 
 func (p *Pusher) progressWith(now mono.Time, a *alert) progress {
 	p.stillOwed(now, a)
-	// If its posts fail, the gateway may be out of only this keeper's reach. One that was asked to wait speaks for all.
-	stuck := a.row.failing && now.Sub(a.row.failedAt) >= stepIn && now >= a.row.notBefore
 	switch {
 	case a.state == alertDone:
 		return finished
 	case a.state == alertSent:
 		return posted
-	case a.state == alertQueued && !stuck && p.channel.Informed():
+	case a.state == alertQueued && !a.row.stuck(now) && p.channel.Informed():
 		return underWay
 	case a.state == alertDropped && a.predates:
 		return notOwed

@@ -35,7 +35,7 @@ func (p *Pusher) awaitsKnown(now mono.Time, a *alert) bool {
 	if a.row.continues || !k.mayCover(a.id) {
 		return false
 	}
-	k.extend(now, p.channel.End())
+	k.extend(now, p.channel)
 	return now < k.until && !p.hasHeads(k.heads)
 }
 
@@ -51,7 +51,7 @@ func (p *Pusher) wasKnown(a *alert) bool {
 // postAlert begins the push of a subscriber's first alert, and reports whether that was owed.
 func (p *Pusher) postAlert(now mono.Time, id laneID, row *subscriber) bool {
 	a := row.alerts[0]
-	push := Push{Target: row.target, Channel: p.channel.ID(), ID: a.id, Mention: true}
+	push := Push{Target: row.target, Channel: p.channel.ID(), ID: a.id, Mention: true, First: !a.announced}
 	b := p.channel.Get(a.id)
 	switch {
 	case !p.stillOwed(now, a):
@@ -83,7 +83,7 @@ func (p *Pusher) concludeAlert(now mono.Time, a *alert, to word, result Result) 
 	case result.Outcome == Sent:
 		row.alerts, p.reached, p.outAt = row.alerts[1:], true, mono.Never
 		if a.open() {
-			a.state, a.since, p.sentAlerts = alertSent, now, append(p.sentAlerts, a)
+			a.state, a.since, a.announced, p.sentAlerts = alertSent, now, true, append(p.sentAlerts, a)
 		}
 	case result.Outcome == Gone && row.Serial == to.Serial:
 		p.end(now, row)

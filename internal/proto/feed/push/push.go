@@ -27,6 +27,8 @@ type Push struct {
 	Text []byte
 	// Mention is true if the message mentions the device's key. It then stands only for itself, and no later push may replace it.
 	Mention bool
+	// First is true if it is the channel's first since the device's last visit, or the first of its mention. The device can do without the others.
+	First bool
 }
 
 // Outcome is what has become of a push.

@@ -15,6 +15,8 @@ const (
 	remindAfter, maxReminders = 20 * time.Second, 5
 	// remindFor is for how long after a message that goes on.
 	remindFor = maxReminders * remindAfter
+	// maxRead is how many heads of a report are kept.
+	maxRead = 64
 	// standbyCheck is how often the other keepers look meanwhile whether that falls to them.
 	standbyCheck = 2 * time.Second
 )
@@ -39,12 +41,10 @@ const (
 	// Looked means that it has come for the news, and Fetched that it has all that its last look was shown.
 	Looked Step = 1 << iota
 	Fetched
-	// Read means that its app has read all of the log.
-	Read
 )
 
-// Visits takes a device's steps. One that has no row of its own may have subscribed before it knew of marks.
-func (p *Pusher) Visits(device wire.Key, unit fleet.Unit, step Step) {
+// Visits takes a device's steps, and any heads up to which its app has read. One that has no row of its own may have subscribed before it knew of marks.
+func (p *Pusher) Visits(device wire.Key, unit fleet.Unit, step Step, read []wire.ID) {
 	unmarked := p.table.find(device, 0)
 	if unmarked != nil {
 		unmarked.spokenFor = unit != 0
@@ -59,8 +59,22 @@ func (p *Pusher) Visits(device wire.Key, unit fleet.Unit, step Step) {
 	if step&Fetched != 0 {
 		row.heeded, row.fetched, row.reminders = max(row.heeded, min(row.sought, row.posted)), row.looked, 0
 	}
-	if step&Read != 0 {
+	if len(read) > 0 {
+		row.read = read[max(0, len(read)-maxRead):]
+		p.settleRead(row)
+	}
+}
+
+// settleRead ends a subscriber's debt if its app has read all of the log. A phone with links may report that before this keeper has the message.
+func (p *Pusher) settleRead(row *subscriber) {
+	if len(row.read) == 0 {
+		return
+	}
+	if p.hasAll(row.read) {
 		row.settle(p.channel.End())
+	}
+	if p.hasHeads(row.read) {
+		row.read = nil
 	}
 }
 

@@ -18,11 +18,17 @@ const (
 
 // backoff is the state of one endpoint. The zero value is that of one which works.
 type backoff struct {
-	failing bool
+	// spared is true if the service's last answer has asked for a wait, which it would ask of a sibling too.
+	failing, spared bool
 	// lane is the one for its next try.
 	lane laneID
 	// It has been failing since failedAt. The next try is at retryAt, and news cannot bring that before notBefore.
 	failedAt, retryAt, notBefore mono.Time
+}
+
+// stuck reports whether the endpoint has failed for so long that a sibling should try it. Only this keeper may be refused, or lack a route.
+func (b *backoff) stuck(now mono.Time) bool {
+	return b.failing && !b.spared && now.Sub(b.failedAt) >= stepIn
 }
 
 type retrying struct {
@@ -44,7 +50,7 @@ func (p *Pusher) putOff(now mono.Time, row *subscriber, result Result) {
 		row.lane = retryLane
 	}
 	wait := min(result.Wait, longestWait)
-	if wait == 0 { // otherwise a sibling would be asked to wait too
+	if row.spared = wait > 0; !row.spared {
 		p.outAt, p.reached = min(p.outAt, now), p.reached && result.Outcome != Unanswered
 	}
 	if result.Outcome == Refused {
@@ -73,7 +79,7 @@ func (p *Pusher) retry(now mono.Time) {
 	p.tickBy(p.retriesAt)
 }
 
-// unreached reports whether the gateway may be out of only this keeper's reach.
+// unreached reports whether no service has taken a push for a while. A sibling then makes all, since most may not have been tried.
 func (p *Pusher) unreached(now mono.Time) bool {
 	return !p.reached && p.outAt != mono.Never && now.Sub(p.outAt) >= stepIn
 }

@@ -21,17 +21,19 @@ const (
 
 // Rider follows a subscription in a device's call. Keepers act on it, and do not store it.
 //
-//	heads | sweep
+//	heads | sweep | waited, in ms
 type Rider struct {
 	// Known holds the heads that the device had at its first subscription.
 	Known []wire.ID
 	// Sweep, unless 0, ends the subscriptions of the key's other devices up to that serial.
 	Sweep uint64
+	// Waited, unless 0, is for how long the call has been trying. Its serial may be that much older, and it is owed what was kept meanwhile.
+	Waited time.Duration
 }
 
 // Append appends the encoding.
 func (r Rider) Append(b []byte) []byte {
-	return binary.AppendUvarint(wire.AppendIDs(b, r.Known), r.Sweep)
+	return binary.AppendUvarint(binary.AppendUvarint(wire.AppendIDs(b, r.Known), r.Sweep), uint64(min(r.Waited, stale).Milliseconds()))
 }
 
 // Answer is a keeper's to such a call. The zero Answer says that the subscription is on disk.
@@ -60,7 +62,7 @@ func (p *Pusher) Subscribe(now mono.Time, device wire.Key, encoded []byte, done 
 	case row.live() && (p.idle || !p.sender.gateway.Accepts(row.target)):
 		done(Answer{Refusal: fleet.BadEndpoint})
 	default:
-		p.write(now, row, maxSkew, done)
+		p.write(now, row, maxSkew+row.waited, done)
 	}
 }
 
@@ -91,6 +93,7 @@ func (p *Pusher) receive(now mono.Time, device wire.Key, encoded []byte) (*subsc
 		return nil, fleet.NotUnderstood
 	}
 	row, sweep := &subscriber{word: wordOf(s), known: known{heads: r.IDs(nil, MaxKnown)}}, r.Uvarint()
+	row.waited = time.Duration(r.Count(int(stale.Milliseconds()))) * time.Millisecond
 	if sweep != 0 && !p.channel.Informed() {
 		return nil, fleet.Opening
 	}
@@ -116,7 +119,7 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 		done(Answer{Refusal: refusal})
 		return
 	case row.Serial < least || row.Serial > max(least, SerialAt(wall.Add(Life))):
-		done(Answer{Serial: max(least, SerialAt(wall.Add(maxSkew-lag)))})
+		done(Answer{Serial: max(least, SerialAt(wall.Add(maxSkew+row.waited-lag)))})
 		return
 	case held == nil && p.crowded(row.Device): // an end needs no row of its own
 		p.retire(now, row)

@@ -212,6 +212,7 @@ func (p *Pusher) finish(row *subscriber) {
 func (p *Pusher) postNext(now mono.Time, id laneID) bool {
 	row := p.queues[id][0]
 	p.queues[id] = p.queues[id][1:]
+	p.settleRead(row)
 	n := p.owed(now, row)
 	if n == nil && len(row.alerts) > 0 {
 		return p.postAlert(now, id, row)
@@ -224,7 +225,7 @@ func (p *Pusher) postNext(now mono.Time, id laneID) bool {
 	if p.holdsBack(now, row, n) {
 		return false
 	}
-	to, push := row.word, Push{Target: row.target, Channel: p.channel.ID(), ID: n.Message.ID, Text: n.text}
+	to, push := row.word, Push{Target: row.target, Channel: p.channel.ID(), ID: n.Message.ID, Text: n.text, First: row.heeded >= row.served && row.reminders == 0}
 	row.posted = max(n.Index, row.served)
 	p.sender.post(now, id, push, func(now mono.Time, result Result) { p.conclude(now, row, to, result) })
 	return true

@@ -104,6 +104,10 @@ type subscriber struct {
 	// spokenFor is true for a row with no mark if its key's last client had a unit.
 	spokenFor bool
 	known     known
+	// waited is that of the Rider, in a row that a call has just brought.
+	waited time.Duration
+	// read holds the heads up to which its app has read, until this keeper has compared them with its log.
+	read []wire.ID
 	debt
 	alerting
 }

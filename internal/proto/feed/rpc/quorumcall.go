@@ -82,6 +82,9 @@ func (e *QuorumCall) offer(now mono.Time, seat int) {
 				e.voters[seat] = voter{}
 			case storing:
 			case changed:
+				if word, ok := e.parcel.(*subscription); ok {
+					word.redated(now)
+				}
 				e.restart(now, e.list)
 			}
 		} else if amendment, ok := e.parcel.(*subscription); ok && s.refusal == fleet.NotSubscribed {

@@ -27,7 +27,7 @@ const reportGap = 100 * time.Millisecond
 type Subscribers interface {
 	Subscribe(device wire.Key, subscription []byte, done func(push.Answer))
 	Amend(device wire.Key, subscription []byte, done func(push.Answer))
-	Visits(device wire.Key, unit fleet.Unit, step push.Step)
+	Visits(device wire.Key, unit fleet.Unit, step push.Step, read []wire.ID)
 	Watches(device wire.Key, present func() bool)
 }
 
@@ -78,23 +78,20 @@ func (d *Handler) takeLookEnd(look lookEnd) {
 	if look.unit == 0 || look.sum == sumOf(d.backend.Heads()) {
 		step |= push.Fetched
 	}
-	d.backend.Visits(look.from, look.unit, step)
+	d.backend.Visits(look.from, look.unit, step, nil)
 }
 
 func (d *Handler) noteReport(from wire.Key, r *wire.Reader) {
-	unit, read, step := readUnit(r), r.IDs(nil, maxHeads), push.Fetched
-	if len(read) > 0 && !slices.ContainsFunc(d.backend.Heads(), func(id wire.ID) bool { return !among(read, id) }) {
-		step |= push.Read
-	}
+	unit, read := readUnit(r), r.IDs(nil, maxHeads)
 	if r.Err() == nil {
-		d.backend.Visits(from, unit, step)
+		d.backend.Visits(from, unit, push.Fetched, read)
 	}
 }
 
 // reportFetch follows the end of a look.
 func (v *Client) reportFetch(now mono.Time) {
 	for seat := range v.keepers {
-		if v.behind {
+		if v.behind && v.connected(seat) {
 			v.report(now, seat, nil)
 		}
 	}
@@ -114,7 +111,12 @@ func (v *Client) tickReport(now mono.Time) {
 		v.tickBy(v.readAt)
 	default:
 		for seat := range v.keepers {
-			if v.report(now, seat, v.read) { // the first that is alive pushes
+			// The first that is alive pushes. In a busy channel the next message would undo the report, so it is not worth a session.
+			if v.streams && !v.connected(seat) {
+				continue
+			}
+			v.report(now, seat, v.read)
+			if !v.failing(seat) {
 				break
 			}
 		}
@@ -122,17 +124,17 @@ func (v *Client) tickReport(now mono.Time) {
 	}
 }
 
-// report calls a keeper if there is a session with it. The call leaves at once, since the app may be about to sleep.
-func (v *Client) report(now mono.Time, seat int, read []wire.ID) (called bool) {
-	if !v.Sessions.Connected(session.Server(v.keepers[seat])) || v.failing(seat) {
-		return false
-	}
+func (v *Client) connected(seat int) bool {
+	return v.Sessions.Connected(session.Server(v.keepers[seat])) && !v.failing(seat)
+}
+
+// report calls a keeper. The call leaves at once, since the app may be about to sleep.
+func (v *Client) report(now mono.Time, seat int, read []wire.ID) {
 	fields := wire.AppendIDs(binary.BigEndian.AppendUint32(nil, uint32(v.Unit)), read)
 	call := newCall(v.Secret, v.Self, v.keepers[seat], kindReport, fields, func(mono.Time, standing, *wire.Reader) {})
 	v.Sessions.Cancel(v.reports[seat])
 	v.reports[seat], call.Prompt = call, true
 	v.Sessions.Call(now, call)
-	return true
 }
 
 func (v *Client) stopReporting() {

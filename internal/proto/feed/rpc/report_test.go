@@ -8,6 +8,6 @@ import (
 
 // Package keeper tests these calls, with whole nodes.
 
-func (*node) Visits(wire.Key, fleet.Unit, push.Step) {}
+func (*node) Visits(wire.Key, fleet.Unit, push.Step, []wire.ID) {}
 
 func (*node) Amend(_ wire.Key, _ []byte, done func(push.Answer)) { done(push.Answer{}) }

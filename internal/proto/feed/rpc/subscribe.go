@@ -19,6 +19,9 @@ const kindAmend kind = 20
 // staleFor is how long a keeper that is cut off goes on pushing by the table that it has.
 const staleFor = 4 * time.Second
 
+// slowCall is from when a call may have become too old for the keepers.
+const slowCall = 10 * time.Second
+
 // Manner is how a subscription is handed over.
 type Manner uint8
 
@@ -37,8 +40,8 @@ type subscription struct {
 	*push.Subscription
 	manner Manner
 	rider  push.Rider
-	// acceptedAt is since when two keepers have it, or mono.Never.
-	acceptedAt mono.Time
+	// It was first offered at beganAt. AcceptedAt is since when two keepers have it, or mono.Never.
+	beganAt, acceptedAt mono.Time
 	// held is the latest of the device's words that keepers have shown, in place of the one that it amends.
 	held push.Subscription
 }
@@ -48,13 +51,26 @@ func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscript
 	if manner >= Amending {
 		config.Outside, config.Secret = config.channelID(), wire.Secret{}
 	}
-	return newQuorumCall(now, config, list, &subscription{Subscription: s, manner: manner, rider: rider, acceptedAt: mono.Never})
+	return newQuorumCall(now, config, list, &subscription{Subscription: s, manner: manner, rider: rider, beganAt: now, acceptedAt: mono.Never})
 }
 
-// Known returns the highest heads of the member's log.
-func (v *Client) Known() []wire.ID {
-	heads := v.member.Heads()
-	return slices.Clone(heads[max(0, len(heads)-push.MaxKnown):])
+// Known returns the highest heads that the member's log would have without its unsent messages. Keepers would wait for those in vain.
+func (v *Client) Known(unsent func(wire.ID) *wire.Message) []wire.ID {
+	var known []wire.ID
+	for left := slices.Clone(v.member.Heads()); len(left) > 0 && len(known) < push.MaxKnown; {
+		top := left[len(left)-1]
+		left = left[:len(left)-1]
+		m := unsent(top)
+		if m == nil {
+			known = append(known, top)
+			continue
+		}
+		left = append(left, m.Deps...)
+		slices.SortFunc(left, wire.ID.Compare)
+		left = slices.Compact(left)
+	}
+	slices.Reverse(known)
+	return known
 }
 
 // Stuck reports whether the keepers do not take a subscription for now.
@@ -83,6 +99,14 @@ func (s *subscription) request(int) (kind, []byte) {
 		return kindAmend, s.rider.Append(s.Append(nil))
 	}
 	return kindSubscribe, s.rider.Append(s.Append(nil))
+}
+
+// redated follows a keeper's change of the serial. The keeper cannot tell a slow call from a wrong clock, so a slow one
+// tries once more with the time at which it began, by that keeper's clock.
+func (s *subscription) redated(now mono.Time) {
+	if waited := min(now.Sub(s.beganAt), time.Hour); waited >= slowCall && s.rider.Waited == 0 && s.manner < Amending {
+		s.rider.Waited, s.Serial = waited, s.Serial-min(s.Serial-1, uint64(waited.Milliseconds()))
+	}
 }
 
 func (s *subscription) read(_ int, answer *wire.Reader) progress {

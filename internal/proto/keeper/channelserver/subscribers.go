@@ -39,12 +39,12 @@ func (s backend) Amend(device wire.Key, subscription []byte, done func(push.Answ
 	}
 }
 
-func (s backend) Visits(device wire.Key, unit fleet.Unit, step push.Step) {
+func (s backend) Visits(device wire.Key, unit fleet.Unit, step push.Step, read []wire.ID) {
 	if step&push.Looked != 0 {
 		s.looks.Add(s.Now(), rateLimitMemory, 1)
 	}
 	if s.pusher != nil {
-		s.pusher.Visits(device, unit, step)
+		s.pusher.Visits(device, unit, step, read)
 	}
 }
 

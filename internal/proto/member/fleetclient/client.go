@@ -47,6 +47,8 @@ type Member interface {
 	Stays(p *mesh.Peer) bool
 	// Calls returns what calls to keepers are made with.
 	Calls() rpc.Config
+	// InOutbox returns an own message that may have reached nobody yet, or nil.
+	InOutbox(id wire.ID) *wire.Message
 	// Client returns the channel's [rpc.Client] between UseFleet and DropFleet, and otherwise nil.
 	Client() *rpc.Client
 	UseFleet(*fleet.List)

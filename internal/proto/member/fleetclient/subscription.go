@@ -20,7 +20,7 @@ import (
 // not keep a member from leaving. The note stays until the keepers have taken the latest wish.
 //
 // The member pays whenever the node or the channel is awake, or a call waits for that. A sleeper that is pushed too much will
-// wake and pay. One that is pushed too little will not, so a call that ends a pause goes on even asleep, until the node closes.
+// wake and pay. One that is pushed too little will not, so a call that subscribes or ends a pause goes on even asleep, until the node closes.
 
 // unsubscribeWait is how long a leaver that reaches other members waits for keepers that do not answer. It then leaves that to a farewell.
 const unsubscribeWait = time.Minute
@@ -38,7 +38,7 @@ type subscription struct {
 	sweeping bool
 	// doubted is true once a folder that is recovering has ceased to trust what it has stored of their state.
 	doubted bool
-	// urgent is true once the app has ended a pause in this run. A node that is opened asleep must send nothing.
+	// urgent is true once the app has subscribed or ended a pause in this run. A node that is opened asleep must send nothing.
 	urgent bool
 	// newFleet is true if the pending one is owed only because the fleet was replaced. To the new keepers, all history looks like news.
 	newFleet bool
@@ -54,6 +54,7 @@ type subscription struct {
 // Unless the keepers have refused, the member goes on trying. A call that another overtakes ends like that one.
 func (g *Client) Subscribe(target push.Target, done func(error)) (stop func()) {
 	s, settings := &g.subscription, g.config.Settings
+	s.urgent = s.urgent || target.Endpoint != ""
 	told, hasNone := &settings.Fleet.Told, target.Endpoint == "" && settings.Fleet.Subscription == nil
 	if g.setSubscription(target); hasNone && !told.Heard && settings.FirstMark != nil && len(settings.EarlierScopes) == 0 { // it may have forgotten an older version's
 		told.Successor = fleet.AnyEndpoint
@@ -167,6 +168,11 @@ func (g *Client) resumes() bool {
 	return g.wantsPushes() && g.config.Settings.Fleet.Told.ResumedAt != 0
 }
 
+// lacksPushes reports whether the keepers push less than the member wants.
+func (g *Client) lacksPushes() bool {
+	return g.resumes() || g.wantsPushes() && g.config.Settings.Fleet.Pending
+}
+
 // mayOffer reports whether the wish is on disk, or is an end.
 func (g *Client) mayOffer() bool {
 	wish, stored := g.config.Settings.Wish(), g.config.Writer.StoredWish()
@@ -175,7 +181,7 @@ func (g *Client) mayOffer() bool {
 
 func (g *Client) mustOffer() bool {
 	s, node := &g.subscription, g.config.Farewells
-	return g.hasCall() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || s.urgent && g.resumes())
+	return g.hasCall() && g.mayOffer() && (g.member.Awake() || node.awake || len(s.callers) > 0 || node.awaited(g.channel()) || s.urgent && g.lacksPushes())
 }
 
 // mustEnd reports whether a leaver's subscription has yet to be replaced by an end, which a join must not undo.
@@ -268,7 +274,7 @@ func (g *Client) offerSubscription() {
 		rider.Sweep = math.MaxUint64
 	}
 	if stored.Pending && (!told.Earlier.Live() || s.newFleet) { // otherwise its app may be owed a push of those
-		rider.Known = g.member.Client().Known()
+		rider.Known = g.member.Client().Known(g.member.InOutbox)
 	}
 	e := rpc.Subscribe(g.member.Now(), g.member.Calls(), g.list, offer, g.manner(), rider)
 	s.offered, s.quorumCall, s.withdraw = offer, e, g.start(e, func(err error) {

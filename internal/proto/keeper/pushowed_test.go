@@ -1,0 +1,153 @@
+package keeper_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/skein/internal/proto/feed/push"
+)
+
+// refusing is a gateway as one keeper sees it, at which some endpoints fail.
+type refusing struct {
+	*gateway
+	endpoint string
+	outcome  push.Outcome
+}
+
+func (g refusing) Post(p push.Push) push.Result {
+	if p.Endpoint == g.endpoint {
+		return push.Result{Outcome: g.outcome}
+	}
+	return g.gateway.Post(p)
+}
+
+func (w pushWorld) refuseFirstSeat(endpoint string, outcome push.Outcome) {
+	w.world.gateway = refusing{w.gateway, endpoint, outcome}
+	w.restart(0)
+	w.run(30 * time.Second)
+}
+
+func TestASiblingPushesOnlyToTheDeviceThatTheFirstKeeperCannotReach(t *testing.T) {
+	t.Parallel()
+	for _, outcome := range []push.Outcome{push.Later, push.Unanswered, push.Refused} {
+		w := newPushWorld(t)
+		cat := w.attached(1)
+		must(0, cat.subscribe("cat"))
+		cat.phone.Sleep(w.now)
+		w.refuseFirstSeat("bob", outcome)
+		w.pushedWithin(7*time.Second, w.ann.keep("news"))
+		if w.run(10 * time.Second); len(w.taken["cat"]) != 1 {
+			t.Errorf("Cat, whose service works, has got %v", w.taken["cat"])
+		}
+		for range 5 {
+			w.pushedWithin(4*time.Second, w.ann.keep("more"))
+		}
+	}
+}
+
+func TestASiblingPushesMentionsBesideAKeeperThatIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newMentionWorld(t)
+	w.refuseFirstSeat(bobsMentions, push.Refused)
+	first := w.mentionBob()
+	for range 3 {
+		w.run(5 * time.Second)
+		w.mentionBob()
+	}
+	if !slices.Contains(w.taken[bobsMentions], first) {
+		t.Error("the first mention has not been pushed after 15 s")
+	}
+}
+
+func TestAMentionDoesNotWaitForTheSubscribersUnsentMessages(t *testing.T) {
+	t.Parallel()
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe(""))
+	for range 30 {
+		w.bob.send("unsent")
+		w.run(step)
+	}
+	must(0, w.bob.subscribeToMentions("bob"))
+	id := w.mentionBob()
+	w.within(3*time.Second, "the push", func() bool { return slices.Contains(w.taken[bobsMentions], id) })
+}
+
+func TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, waits := range []bool{true, false} {
+		w := newPushWorld(t)
+		must(0, w.bob.subscribe(""))
+		w.bob.phone.cutOff = true
+		result := errors.ErrUnsupported
+		stop := w.bob.Subscribe(w.now, push.Target{Endpoint: "bob"}, func(err error) { result = err })
+		w.run(time.Second)
+		id := w.ann.keep("news")
+		if w.run(30 * time.Second); !waits {
+			stop()
+		}
+		w.run(time.Minute)
+		w.bob.phone.cutOff = false
+		if w.pushedWithin(time.Minute, id); waits && result != nil {
+			w.within(time.Minute, "the call's end", func() bool { return result == nil })
+		}
+	}
+}
+
+func TestAMessageThatALinkedPhoneHasReadIsNotPushed(t *testing.T) {
+	t.Parallel()
+	for _, sessionless := range []bool{false, true} {
+		w := newPushWorld(t)
+		w.seats[0].cutOff = sessionless // Bob then watches another keeper
+		w.bob.phone.Wake(w.now)
+		w.run(30 * time.Second) // it links
+		w.seats[0].cutOff = false
+		w.run(3 * time.Minute)
+		for range 4 {
+			w.hold = func(p packet) bool { return !sessionless && p.to == w.seats[0].addr && p.from != w.bob.phone.addr }
+			id := w.ann.send("live")
+			w.within(time.Second, "the message", func() bool { return w.bob.Holds(id) && w.bob.SparesPush(w.bob.End()) })
+			w.bob.AppHasRead(w.now, w.bob.End())
+			w.run(50 * time.Millisecond)
+			w.hold = nil
+			w.run(3 * time.Second)
+		}
+		w.bob.phone.Sleep(w.now)
+		// A keeper that Bob does not watch pushes at once, which may be before his report.
+		if w.run(time.Minute); len(w.reminders) > 0 || len(w.taken["bob"]) > 0 && !sessionless {
+			t.Errorf("with no session: %v, Bob has read all, and got the pushes %v and the reminders %v", sessionless, w.taken["bob"], w.reminders)
+		}
+	}
+}
+
+// marking notes for each push whether it is one that the device can do without.
+type marking struct {
+	*gateway
+	again *[]bool
+}
+
+func (g marking) Post(p push.Push) push.Result {
+	*g.again = append(*g.again, !p.First)
+	return g.gateway.Post(p)
+}
+
+func TestOnlyTheFirstPushOfAChannelOrAMentionIsOneThatMustArrive(t *testing.T) {
+	t.Parallel()
+	for mentions, want := range map[bool][]bool{false: {false, true}, true: {false, false}} {
+		w, again := newPushWorld(t), []bool(nil)
+		if mentions {
+			must(0, w.bob.subscribeToMentions("bob"))
+		}
+		w.world.gateway = marking{w.gateway, &again}
+		w.restart(0)
+		w.run(30 * time.Second)
+		for range 2 {
+			w.mentionBob()
+			w.run(5 * time.Second)
+		}
+		if w.run(20 * time.Second); len(again) < 3 || !slices.Equal(again[:2], want) || !again[len(again)-1] {
+			t.Errorf("with mentions only: %v, the pushes are repeats: %v, want %v and then a reminder", mentions, again, want)
+		}
+	}
+}

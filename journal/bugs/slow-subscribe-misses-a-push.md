@@ -1,0 +1,7 @@
+# A message that was kept during a slow Subscribe was never pushed
+
+- **Found by** a tester, which was a model. The phone's line failed for 70 s during the call. It then succeeded, and the message from that time got no push.
+- **Cause.** A keeper took a date that was over a minute old for a wrong clock, and had the phone date the subscription anew. If the call ended first, a sleeping node did not go on trying.
+- **Fix.** A slow call tries once more with the time at which it began, by the keeper's clock, and says how long it has waited. An owed subscription goes on while the node sleeps.
+- **A wrong guess.** The first form kept the new date and sent the wait beside it. A keeper that learnt the subscription from a sibling did not get the wait, and it was the one that pushed.
+- **Tests.** `TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile`, and the case `subscriptions/slow_subscribe_misses_no_push`. The judge now says for each missed push whether `Subscribe` had returned, and still counts it.
