@@ -74,6 +74,24 @@ func TestAMentionDoesNotWaitForTheSubscribersUnsentMessages(t *testing.T) {
 	w.within(3*time.Second, "the push", func() bool { return slices.Contains(w.taken[bobsMentions], id) })
 }
 
+func TestAnOlderCopyThatSubscribesAgainIsStillOwedItsMentions(t *testing.T) {
+	t.Parallel()
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe(""))
+	w.run(time.Second)
+	older := w.bob.phone.disk.Clone()
+	must(0, w.bob.subscribeToMentions("bob"))
+	w.outcomes[bobsMentions], w.wait = push.Later, 20*time.Second
+	id := w.mentionBob()
+	w.run(time.Second)
+	w.bob.phone.disk = older
+	bob := w.bob.restart()
+	w.within(10*time.Second, "the mention", func() bool { return bob.Holds(id) })
+	must(0, bob.subscribeToMentions("bob"))
+	delete(w.outcomes, bobsMentions)
+	w.expectMentions(id)
+}
+
 func TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile(t *testing.T) {
 	t.Parallel()
 	for _, waits := range []bool{true, false} {

@@ -124,8 +124,11 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 	case held == nil && p.crowded(row.Device): // an end needs no row of its own
 		p.retire(now, row)
 	default:
+		first := !held.live() || held.hash == row.hash // an older copy of a folder may have forgotten that it has subscribed
 		p.take(now, row.Subscription, 0)
-		p.table.find(row.Device, row.Unit).learnKnown(now, row.known.heads)
+		if first {
+			p.table.find(row.Device, row.Unit).learnKnown(now, row.known.heads)
+		}
 	}
 	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(Answer{Refusal: refusal}) })
 	p.save()
