@@ -14,3 +14,5 @@ func (v *visited) BundleAt(at store.Cursor) *wire.Bundle {
 	}
 	return b
 }
+
+func (v *visited) Incomplete(id wire.ID) bool { return v.graph.Incomplete(id) }

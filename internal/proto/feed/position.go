@@ -46,7 +46,7 @@ func (r *Reader) position(back int) Request {
 	}
 	q.Recent = ascending(q.Recent)
 	for _, id := range m.Parked(0, math.MaxUint64) {
-		if len(q.Skip) < maxSkipped {
+		if len(q.Skip) < maxSkipped && !m.Incomplete(id) {
 			q.Skip = append(q.Skip, ShortHash(id))
 		}
 	}

@@ -21,3 +21,5 @@ func (w *window) BundleAt(at store.Cursor) *wire.Bundle {
 	b, _ := w.codec.Parse(w.channel, w.records[at-w.first].raw) // these bytes have parsed before
 	return b
 }
+
+func (follower) Incomplete(wire.ID) bool { return false }
