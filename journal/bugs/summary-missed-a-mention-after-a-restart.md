@@ -7,4 +7,5 @@
 - **Not chosen.** Storing the notes: a refilled keeper would still have none. Working them out from the log: that takes the first citer of every message, so it reads the whole log too, and is a second index.
 - **Test.** `TestASummaryListsAnEarlyMentionAfterItsKeepersHaveRestarted` fails without the fix. It now demands the mention itself, also after refills.
 - **Cost.** After a start, the first summary of a long backlog has the keeper index that channel's whole log, up to 2 million messages, in the background. Such a summary says `MoreMentions` if the member has over 128 earlier mentions.
-- **Left.** The notes hold 256 heads. In a channel with over 100 messages in each commit, nearly every head is noted, so older notes are dropped, and the list is still called complete. Calling it incomplete there would do so for every long sleep in a busy channel.
+- **The same mistake in a busy channel.** The notes hold 256 heads. With over 50 messages in each commit nearly every head is noted, so a partition's was soon dropped. Heads that lasted for up to 1,024 entries now go first, and dropping a longer one ends what the notes cover (`TestBriefHeadsCrowdOutNoLongOne`).
+- **Left.** A brief head is dropped without that. It matters if it ends a branch of over 512 messages that the keeper logged just before the backlog. Counting it would call the list incomplete after every long sleep in a large channel.

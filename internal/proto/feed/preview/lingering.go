@@ -45,10 +45,22 @@ func (l *Log) NoteHeads() {
 		if at, still := slices.BinarySearchFunc(heads, span.id, wire.ID.Compare); still {
 			present[at] = span
 		} else if span.to = end; end > span.from+Enough/2 {
-			n.former = append(n.former[max(0, len(n.former)+1-maxLingered):], span)
+			n.add(span)
 		}
 	}
 	n.present, n.end = present, end
+}
+
+// add notes a former head. In a busy channel nearly every head lasts for Enough entries, so the brief ones make room first.
+func (n *lingering) add(span headSpan) {
+	if n.former = append(n.former, span); len(n.former) <= maxLingered {
+		return
+	}
+	at := slices.IndexFunc(n.former, func(s headSpan) bool { return s.to-s.from <= 2*reordering })
+	if at < 0 {
+		at, n.begin = 0, max(n.begin, n.former[0].to)
+	}
+	n.former = slices.Delete(n.former, at, at+1)
 }
 
 // covers reports whether the heads were being noted when the log ended at an index.
