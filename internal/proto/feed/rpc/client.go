@@ -202,6 +202,7 @@ type Client struct {
 	looking
 	reading
 	guiding
+	handingOff
 	doubting
 	refilling
 	needing
@@ -300,6 +301,7 @@ func (v *Client) Tick(now mono.Time) {
 		v.othersServed = v.Gate.served(now)
 		v.tickRecords(now)
 		v.tickLooks(now)
+		v.noteReplies(now)
 		v.tickFilling(now)
 		v.tickDeposit(now)
 		v.tickUploads(now)

@@ -166,7 +166,7 @@ func (v *Client) tickDoubt(now mono.Time) {
 	v.denyAll(now)
 	v.denied = slices.DeleteFunc(v.denied, v.has)
 	v.doubtLeftovers(now)
-	if v.doubt != nil || v.doubts == 0 || v.putsOffDoubts || !v.member.Fetches() || len(v.rounds) > 0 && !v.rounds[0].answered() {
+	if v.doubt != nil || v.doubts == 0 || v.putsOffDoubts || !v.fetches(now) || len(v.rounds) > 0 && !v.rounds[0].answered() {
 		return
 	}
 	if v.Pulling() {
@@ -209,7 +209,7 @@ func (v *Client) doubtLeftovers(now mono.Time) {
 		return
 	}
 	v.pastLeftovers = v.rounds[0].replies() > 0 || v.member.Crowd()
-	if v.pastLeftovers || v.doubt != nil || v.putsOffDoubts || !v.member.Fetches() {
+	if v.pastLeftovers || v.doubt != nil || v.putsOffDoubts || !v.fetches(now) {
 		return
 	}
 	ids := v.awaited(func(id wire.ID) bool { return !among(v.denied, id) })

@@ -41,6 +41,9 @@ func (s *Stream) Published(now mono.Time) { s.flowedAt = now }
 // Flows reports whether they are being delivered as they come.
 func (s *Stream) Flows(now mono.Time) bool { return now.Sub(s.flowedAt) < Silence }
 
+// Works reports whether one has been delivered as it came within the time that the repair of a gap may take.
+func (s *Stream) Works(now mono.Time) bool { return now.Sub(s.flowedAt) < Stubborn }
+
 // SilentAt returns when there is no stream to protect, unless another bundle comes. A gap does not end a stream.
 func (s *Stream) SilentAt() mono.Time { return max(s.flowedAt, s.heardAt).Add(Silence) }
 
