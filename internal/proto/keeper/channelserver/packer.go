@@ -167,7 +167,10 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 	if turn.Syncing {
 		return nil
 	}
-	p.takeNews(now)
+	if p.takeNews(now); turn.Rejoins {
+		p.backlog = false
+		return nil
+	}
 	messages, taken := p.gather(now, turn, wait, channel)
 	if len(messages) > 0 && p.hurries(turn) && !p.covers(now) {
 		p.coversFrom = now

@@ -37,6 +37,8 @@ type Turn struct {
 	// Trip is the channel's round trip. Syncing is true while the keeper's last bundle is on its way to the disk.
 	Trip    time.Duration
 	Syncing bool
+	// Rejoins is true while the keeper catches up with a mesh that has gone on without the fleet. Its bundles would lie far under that stream.
+	Rejoins bool
 	// Lag is by how much the keeper is late. Its siblings probably are too.
 	Lag time.Duration
 }
