@@ -163,3 +163,12 @@ func TestATokenOutlastsAPowerCutButNotANewDevice(t *testing.T) {
 		t.Error("the new device can pass for its original")
 	}
 }
+
+func TestASecondDeviceOfTheSeventhReleaseResumesUnderAMarkOfItsOwn(t *testing.T) {
+	original := Membership{Mark: wire.FolderMark{1, 2}}
+	second := original
+	second.FirstMark, second.Mark, second.Line, second.EarlierScopes = &original.Mark, wire.FolderMark{3, 4}, 7, []Scope{original.Scope()}
+	if second.FirstMarkOfDevice() == original.FirstMarkOfDevice() {
+		t.Error("both devices have one first mark")
+	}
+}

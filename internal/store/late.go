@@ -71,6 +71,11 @@ func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	return late, nil
 }
 
+// ResumedAt returns the date of the message by which a device with this node's key has last resumed, or 0.
+func (s *Store) ResumedAt(device wire.FolderMark) uint64 {
+	return s.resumptions.Date(s.options.Author, device)
+}
+
 // notingResumptions extends a visitor of the unsealed records, since a crash may have come before their commit.
 func (s *Store) notingResumptions(visit recordVisitor) recordVisitor {
 	return func(record int, b *wire.Bundle, skipped *logfile.Skips) {

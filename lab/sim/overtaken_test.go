@@ -131,6 +131,23 @@ func TestLastLeaverReportsAMessageThatAnotherLeaverHadKept(t *testing.T) {
 	ann.reportsOvertaken(first)
 }
 
+func TestNothingIsMarkedAfterARestoreWithAClockThatWasAhead(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	bob.hears(time.Minute, ann.say("hello"))
+	s.wait(time.Minute)
+	backup := ann.archive()
+	for _, skew := range []time.Duration{24 * time.Hour, 0} {
+		ann.skew = skew
+		ann.restore(backup)
+		bob.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "back"))
+		ann.kill()
+		ann.restart()
+		bob.hears(time.Minute, ann.sayWhenFree(time.Minute, "again")) // every story checks the marks
+	}
+}
+
 func TestLogThatIsFetchedAgainHasNothingOvertaken(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})

@@ -88,6 +88,14 @@ func (r *Resumptions) add(latest *resumption) {
 	}
 }
 
+// Date returns that of the message by which a device has last resumed, or 0.
+func (r *Resumptions) Date(author wire.Key, device wire.FolderMark) uint64 {
+	if known := r.of(author, device); known != nil {
+		return known.date
+	}
+	return 0
+}
+
 // Empty reports whether no device has resumed.
 func (r *Resumptions) Empty() bool { return len(r.all) == 0 }
 

@@ -106,6 +106,10 @@ func TestHistoryThatHasFilledAHoleGoesBeforeItsAnswers(t *testing.T) {
 		return store.Entry{Position: store.Position{Index: index}, Message: &wire.Message{ID: wire.ID{Height: height}}, Late: late}
 	}
 	page := []store.Entry{entry(1, 8, false), entry(2, 7, true), entry(3, 9, false)}
+	if SortCausally(page); page[0].Message.ID.Height != 8 {
+		t.Fatal("a late message that nothing cites has left its position")
+	}
+	page[0].Message.Deps = []wire.ID{page[1].Message.ID}
 	SortCausally(page)
 	for i, e := range page {
 		if e.Position.Index != uint64(1+i) || e.Message.ID.Height != uint64(7+i) {

@@ -69,12 +69,13 @@ func (c *Composer) Extend(list wire.Extensions) wire.Extensions {
 }
 
 // nextDate gives the messages of one burst consecutive dates, so that a reader can remember exactly which it has had.
-// None is before the first since a loss, whatever the clock says, since readers would mark it late.
+// None is before a message by which this device has resumed, whatever the clock says, since readers would mark it late.
 func (c *Composer) nextDate() uint64 {
 	wall := c.Wall().UnixMilli()
 	if c.lastDate++; wall < c.datedAt || wall-c.datedAt > burstPause.Milliseconds() {
-		c.lastDate = max(c.lastDate, wall, int64(c.Settings.Written.Date))
+		c.lastDate = max(c.lastDate, wall)
 	}
+	c.lastDate = max(c.lastDate, int64(c.Store.ResumedAt(c.Settings.FirstMarkOfDevice()))+1)
 	c.datedAt = wall
 	return uint64(c.lastDate)
 }
