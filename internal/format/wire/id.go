@@ -74,5 +74,8 @@ func ParseID(text string) (ID, error) {
 	if heightErr != nil || hashErr != nil || len(hash) != HashSize {
 		return ID{}, fmt.Errorf("%q is not a message ID: want a height, a hyphen and %d hex digits", text, 2*HashSize)
 	}
+	if height > MaxHeight {
+		return ID{}, fmt.Errorf("%q is not a message ID: no message is that high", text)
+	}
 	return ID{height, [HashSize]byte(hash)}, nil
 }

@@ -1,7 +1,7 @@
 // Attachments. A post whose whole text is a file's reference is shown as that file, and fetched only when the user asks.
 
 import { request } from "./api.js";
-import { $, button, element, list } from "./dom.js";
+import { $, button, element } from "./dom.js";
 import { explain, notify } from "./errors.js";
 
 const REFERENCE = /^skein-file1:([\w-]{96})$/;
@@ -25,6 +25,7 @@ export const summaryOf = (text) => (sizeOf(text) === undefined ? text : `Attachm
 const reasonOf = (error) => ({
   not_found: "The file is no longer stored.",
   too_large: "The file is too large.",
+  over_page_limit: `The page takes files of up to ${inUnits(MAX_BYTES)}.`,
   no_file_store: "This node is not set up for attachments.",
 })[error.code] ?? (typeof error.code === "string" ? explain(error) : "The transfer was cut short.");
 
@@ -56,22 +57,43 @@ export function contentOf(text) {
   return show;
 }
 
+/** @type {Set<{file: File, post: (ref: string) => void, trouble?: string}>} those that wait, run or have failed */
 const uploads = new Set();
-const showUploads = () => list($("uploads"), [...uploads].map(({ name }) => name), (name) => element("p", "", "Uploading ", element("bdi", "", name), "…"));
+// A browser has about six connections to the node, and the chat needs some. So files go one at a time, which also keeps their order.
+let lastUpload = Promise.resolve();
 
-/** Stores a file and passes its reference to post. The user can go on writing meanwhile. */
-export async function attach(file, post) {
-  uploads.add(file);
-  showUploads();
+function showUploads() {
+  $("uploads").replaceChildren(...[...uploads].map((upload) => {
+    const name = element("bdi", "", upload.file.name);
+    if (!upload.trouble) return element("p", "", "Uploading ", name, "…");
+    const forget = () => {
+      uploads.delete(upload);
+      showUploads();
+    };
+    return element("p", "failed", name, ` was not sent. ${upload.trouble} `,
+      button("retry", () => { forget(); attach(upload.file, upload.post); }, "Try again"), button("discard", forget, "Discard"));
+  }));
+}
+
+async function store(upload) {
   try {
-    if (file.size > MAX_BYTES) throw Object.assign(new Error(), { code: "too_large" });
-    const response = await request("POST", "/files", { body: file });
-    post((await response.json()).ref);
+    if (upload.file.size > MAX_BYTES) throw Object.assign(new Error(), { code: "over_page_limit" });
+    const response = await request("POST", "/files", { body: upload.file });
+    upload.post((await response.json()).ref);
+    uploads.delete(upload);
   } catch (error) {
-    notify(`Not sent. ${reasonOf(error)}`);
+    upload.trouble = reasonOf(error);
+    notify(`Not sent. ${upload.trouble}`);
   }
-  uploads.delete(file);
   showUploads();
 }
 
-addEventListener("beforeunload", (event) => uploads.size > 0 && event.preventDefault());
+/** Stores a file and passes its reference to post. The user can go on writing meanwhile. A failure stays on the page until the user decides on it. */
+export function attach(file, post) {
+  const upload = { file, post };
+  uploads.add(upload);
+  showUploads();
+  lastUpload = lastUpload.then(() => store(upload));
+}
+
+addEventListener("beforeunload", (event) => [...uploads].some(({ trouble }) => !trouble) && event.preventDefault());

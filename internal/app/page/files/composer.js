@@ -41,9 +41,9 @@ export function compose(channel) {
   show(stored({ channel: channel.id, title: nameOf(channel) }));
 }
 
-/** Makes the draft a reply to a message, or with no ID to none. */
-export function answer(id = "", quote = "") {
-  edit({ answers: id, quote });
+/** Makes the draft a reply to a message, or without one to none. */
+export function answer(message, quote = "") {
+  edit({ answers: message?.id ?? "", quote, quoted: message && { post: message.post, author: message.author, under: message.under } });
   $("text").focus();
 }
 
@@ -58,14 +58,14 @@ export function mention(text) {
  * written, before whatever else the user has typed. The draft notes the time and the length of each in `restored`.
  */
 export function rewrite(message) {
-  const { answers, quote } = message.answers ? message : draft;
+  const { answers, quote, quoted } = message.answers ? message : draft;
   const restored = draft.text ? draft.restored ?? [] : [];
   const earlier = restored.filter(({ at }) => at <= message.at).reduce((sum, { length }) => sum + length + 1, 0);
   // The user may have edited the earlier ones since, so the message goes after the line on which they now end.
   const lineEnd = `${draft.text}\n`.indexOf("\n", Math.min(earlier - 1, draft.text.length));
   const [before, after] = earlier === 0 ? ["", draft.text] : [draft.text.slice(0, lineEnd), draft.text.slice(lineEnd + 1)];
   const text = [before, message.text, after].filter(Boolean).join("\n");
-  edit({ text, answers, quote, restored: [...restored, { at: message.at, length: message.text.length }] });
+  edit({ text, answers, quote, quoted, restored: [...restored, { at: message.at, length: message.text.length }] });
   unsent.delete(message.key);
   $("text").focus();
 }
@@ -93,9 +93,9 @@ export function startComposer(node, sent) {
     typed();
   };
   $("composer").onkeydown = (event) => {
-    if (event.target !== $("text")) return;
+    if (event.target !== $("text") || event.isComposing) return;
     if (event.key === "Escape") answer();
-    if (event.key !== "Enter" || event.shiftKey || event.isComposing || touchScreen.matches) return;
+    if (event.key !== "Enter" || event.shiftKey || touchScreen.matches) return;
     event.preventDefault();
     $("composer").requestSubmit();
   };
@@ -105,7 +105,7 @@ export function startComposer(node, sent) {
     if (!draft.text.trim()) return;
     try {
       submit({ ...draft, mentions: mentionedIn(draft.text) }, ownName(), node());
-      edit({ text: "", answers: "", quote: "" });
+      edit({ text: "", answers: "", quote: "", quoted: undefined });
       $("text").focus();
       sent();
     } catch (error) {

@@ -14,7 +14,7 @@ function shelf(kind) {
 /** By the start of a key, the whole key of each member whom the user has mentioned. */
 export const mentioned = shelf("mentioned");
 
-/** By channel, what is in the composer: {channel, title, key, text, answers, quote, restored}. Each edit draws a new key. */
+/** By channel, what is in the composer: {channel, title, key, text, answers, quote, quoted, restored}. Each edit draws a new key. */
 export const drafts = shelf("draft");
 
 /** By key, drafts that were sent and that the node has yet to save, with {name, node, device, at, written, trouble, code, refused}. */

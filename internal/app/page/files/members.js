@@ -1,9 +1,10 @@
 // An owned channel's members and invites, and what a moderator can do about them and their messages.
 
-import { call, postOf } from "./api.js";
+import { call } from "./api.js";
 import { ask, attempt, onSubmit, open } from "./dialogs.js";
 import { $, avatar, button, element, isolated, list, say, short, sleep } from "./dom.js";
 import { fleets } from "./kept.js";
+import { removalOf } from "./quotes.js";
 
 const PAGE = 200; // members fetched at a time
 const LIST_MS = 1000; // how often an open list is fetched again
@@ -41,8 +42,8 @@ export const offerRemoval = (message, quote) => offer("remove-dialog", message, 
 export async function requoteRemoval() {
   if (!$("remove-dialog").open) return;
   const asked = target;
-  const message = await call("GET", `/channels/${current().id}/messages/${asked.id}`);
-  if (asked === target && (message.erased || message.void)) list($("remove-dialog").querySelector(".target"), [postOf(message).text], isolated);
+  const removal = await removalOf(current().id, asked);
+  if (asked === target && removal) list($("remove-dialog").querySelector(".target"), [removal.text], isolated);
 }
 
 function showRoleChoices() {

@@ -75,7 +75,7 @@ class Preview {
         }
       } catch (error) {
         console.debug(error);
-        await sleep(RETRY_MS);
+        await Promise.all([sleep(RETRY_MS), this.#verdictsHold().catch(console.debug)]); // the verdicts need no keeper
       }
     }
   }
@@ -88,7 +88,11 @@ class Preview {
     const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });
     // A message that does not decrypt is void whatever its verdict.
     const hold = shown.every((message, i) => (!verdicts[i].void || message.void) && (!verdicts[i].erased || message.erased));
-    if (!hold) part("preview-log").replaceChildren();
+    if (!hold) {
+      this.#rows = [];
+      part("preview-log").replaceChildren();
+      part("preview-earlier").hidden = true;
+    }
     return hold;
   }
 

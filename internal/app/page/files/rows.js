@@ -55,7 +55,7 @@ export function logRow(message, post, own, goTo) {
     message.under && !own && button("moderate ban", () => offerRole(message.author, "none", post.name), "Ban"),
     message.under && !message.erased && button("moderate remove", () => offerRemoval(message, quoteOf(post)), "Remove"),
     !own && !message.erased && button("mention", () => mention(mentionOf(message.author, post.name)), "Mention"),
-    !message.erased && button("answer", () => answer(message.id, quoteOf(post)), "Reply"),
+    !message.erased && button("answer", () => answer(message, quoteOf(post)), "Reply"),
   ].filter(Boolean)));
   return made;
 }
