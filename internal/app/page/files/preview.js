@@ -12,7 +12,9 @@ import { logRow, quoteOf } from "./rows.js";
 const FAR_BEHIND = 500; // messages; a shorter backlog has come before a preview would help
 const PAGE = 50;
 const MAX_SHOWN = 500; // past this the window drops its oldest rows
-const FOLLOW_SECONDS = 2; // how long a request waits for news, and so the longest time between two looks at the verdicts
+const FOLLOW_SECONDS = 2; // how long a request waits for news
+const PAGE_SECONDS = 60; // a page shares a slow line with the catch-up
+const JUDGE_MS = 1000; // between two looks at the verdicts
 const RETRY_MS = 1000;
 const SKIP_SECONDS = 30;
 const NEAR_PX = 40; // a reader this near the end follows it
@@ -25,6 +27,7 @@ export const farBehind = (channel) => Boolean(channel.fleet) && channel.catching
 
 class Preview {
   #abort = new AbortController();
+  #round = new AbortController(); // ends the requests for the present window
   /** @type {Channel} */
   #channel;
   /** @type {string} */
@@ -42,6 +45,7 @@ class Preview {
     this.id = channel.id;
     part("preview-earlier").hidden = true;
     this.#follow();
+    this.#judge();
   }
 
   /** The rows go too, since no later redaction would reach them. */
@@ -51,7 +55,7 @@ class Preview {
   }
 
   /** @param {string} path */
-  #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: this.#abort.signal }); }
+  #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: AbortSignal.any([this.#abort.signal, this.#round.signal]), timeout: 1000 * (PAGE_SECONDS + 1) }); }
 
   /** @type {(query: string) => Promise<Message[]>} */
   #page = async (query) => (await this.#get(`/preview?limit=${PAGE}&${query}`)).messages;
@@ -67,16 +71,29 @@ class Preview {
   async #follow() {
     while (!this.#abort.signal.aborted) {
       try {
-        let page = await this.#page("before=end");
+        this.#round = new AbortController();
+        let page = await this.#page(`before=end&wait=${PAGE_SECONDS}`);
         await this.#run(() => this.#add(page, "replace"));
-        for (let after = ""; await this.#verdictsHold(); await this.#run(() => this.#add(page, "append"))) {
+        for (let after = ""; !this.#round.signal.aborted; await this.#run(() => this.#add(page, "append"))) {
           after = page.at(-1)?.position ?? after;
           page = await this.#page(`after=${encodeURIComponent(after)}&follow=true&wait=${FOLLOW_SECONDS}`);
         }
       } catch (error) {
         console.debug(error);
-        await Promise.all([sleep(RETRY_MS), this.#verdictsHold().catch(console.debug)]); // the verdicts need no keeper
+        if (!this.#round.signal.aborted) await sleep(RETRY_MS);
       }
+    }
+  }
+
+  /** Empties the window once a moderator has acted on it. That needs no keeper, so it does not wait for a page. */
+  async #judge() {
+    while (!this.#abort.signal.aborted) {
+      await sleep(JUDGE_MS);
+      if (await this.#verdictsHold().catch(() => true)) continue;
+      this.#round.abort();
+      this.#rows = [];
+      part("preview-log").replaceChildren();
+      part("preview-earlier").hidden = true;
     }
   }
 
@@ -87,17 +104,11 @@ class Preview {
     const body = JSON.stringify({ messages: shown.map(({ post, author, under }) => ({ post, author, under })) });
     const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });
     // A message that does not decrypt is void whatever its verdict.
-    const hold = shown.every((message, i) => (!verdicts[i].void || message.void) && (!verdicts[i].erased || message.erased));
-    if (!hold) {
-      this.#rows = [];
-      part("preview-log").replaceChildren();
-      part("preview-earlier").hidden = true;
-    }
-    return hold;
+    return shown.every((message, i) => (!verdicts[i].void || message.void) && (!verdicts[i].erased || message.erased));
   }
 
   showEarlier() {
-    this.#run(async () => this.#add(await this.#page(`before=${encodeURIComponent(this.#rows[0].message.position)}`), "prepend")).catch(report);
+    this.#run(async () => this.#add(await this.#page(`before=${encodeURIComponent(this.#rows[0].message.position)}&wait=${PAGE_SECONDS}`), "prepend")).catch(report);
   }
 
   /**
