@@ -173,7 +173,8 @@ func (f *Flow) measure(now mono.Time, number, previous uint32, cell []byte, sile
 		f.usable = max(min(f.usable, float64(g.outstanding)*float64(fresh)/float64(age)), leastWindow, w.floor)
 	}
 	w.arrived(now, s)
-	if w.fullRate > 0 || w.pressed && w.settling(now) {
+	// A queue or a cut at far under what the line has lately carried has some other cause, such as a busy server's bursts.
+	if (w.fullRate > 0 || w.pressed && w.settling(now)) && w.arrivalRate() > w.bestRate/2 {
 		f.reader.fullAt = now
 	}
 }

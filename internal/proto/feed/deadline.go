@@ -74,7 +74,8 @@ func (r *Reader) watchHolder(now mono.Time) {
 		return
 	}
 	failing, overdue := r.failing(d.holder), now >= r.overdueAt(now, d)
-	crawls := r.judgePace(now, d)
+	// A helper that cannot keep up with the channel fills its own uplink, which looks like a full line.
+	crawls := r.judgePace(now, d) || d.holder.helper && !r.Late && !d.atEnd && r.behindFor(now, d) > 2*r.sliceTime()
 	switch {
 	case !failing && !overdue && !crawls:
 	case d.holder.mirror:

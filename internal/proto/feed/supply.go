@@ -58,7 +58,7 @@ func (r *Reader) isSlow(now mono.Time) bool {
 	if d == nil || d.atEnd || intake.queued > batchBytes || r.lineIsFull(now) {
 		return false
 	}
-	flowing := min(now.Sub(d.openedAt), r.Lag(now)) - 2*r.config.Sessions.Trip()
+	flowing := r.behindFor(now, d) - 2*r.config.Sessions.Trip()
 	if rate, _ := r.rate(now, d); flowing < stall || rate >= ampleRate {
 		return false
 	}
@@ -66,6 +66,12 @@ func (r *Reader) isSlow(now mono.Time) bool {
 		return true
 	}
 	return d.reached > d.top && flowing.Seconds()*float64(r.goal()-d.reached) > slowRest.Seconds()*float64(d.reached-d.top)
+}
+
+// behindFor returns for how long a read has been short of the end of its holder's log. In a quick stream the next bundle
+// follows each end at once, so the reader's Lag alone would take a follower that keeps up for one that is behind.
+func (r *Reader) behindFor(now mono.Time, d *read) time.Duration {
+	return min(now.Sub(max(d.openedAt, d.atEndAt)), r.Lag(now))
 }
 
 // triesAnother reports whether one keeper has said that it is busy, and the next has yet to answer.

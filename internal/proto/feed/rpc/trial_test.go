@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
 )
 
 // timeToCatchUp returns how long a new phone's look takes on a line of so many bytes a second.
@@ -94,5 +96,44 @@ func TestHelpersThinUplinksDoNotPassForTheReadersLine(t *testing.T) {
 	took, least := w.timeToCatchUp(1_000_000), count*2000*time.Second/(6*uplink)
 	if took > 3*least {
 		t.Errorf("the catch-up took %v, and the helpers' uplinks need %v", took, least)
+	}
+}
+
+// stream has the holders log so many bytes a second for some time. It returns the most messages that the phone has lacked in the second half.
+func (w *world) stream(holders []*node, rate int, length time.Duration, phone *node) (lacked int) {
+	const every = 20 * time.Millisecond
+	for began := w.now; w.now.Sub(began) < length; w.run(every, nil) {
+		give(w.keepers[0].chain(1, rate/int(time.Second/every)), holders...)
+		for _, h := range holders[fleet.Seats:] {
+			h.client.Changed(w.now)
+		}
+		if w.now.Sub(began) > length/2 {
+			lacked = max(lacked, len(w.keepers[0].log)-len(phone.log))
+		}
+	}
+	return lacked
+}
+
+func TestAFollowerThatKeepsUpWithAQuickStreamTakesNoHelpers(t *testing.T) {
+	w := newWorld(t, 1)
+	helpers, bob := w.thinHelpers(300_000, 100), w.phone()
+	w.within(20, "the look", bob.look())
+	w.loss = 0.1
+	w.stream(slices.Concat(w.keepers, helpers), 750_000, 6*time.Second, bob)
+	if bob.client.referral != nil {
+		t.Error("Bob has asked for helpers")
+	}
+}
+
+func TestAReaderLeavesAHelperThatCannotKeepUpWithTheStream(t *testing.T) {
+	w := newWorld(t, 1)
+	helpers := w.thinHelpers(150_000, 100)
+	w.run(3*time.Second, nil)
+	w.swamp(time.Second)
+	bob := w.phone()
+	bob.look()
+	w.within(30, "the last slice", bob.client.reader.Secondhand)
+	if lacked := w.stream(slices.Concat(w.keepers, helpers), 400_000, 10*time.Second, bob); lacked > 50 {
+		t.Errorf("Bob has lacked %d messages, which is over a second's", lacked)
 	}
 }
