@@ -2,13 +2,14 @@ package rpc
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/unmet"
+	"kestrel.example/skein/internal/net/session"
 )
 
 func (n *node) KeepsUp() bool { return true }
@@ -22,39 +23,77 @@ type cutOff struct {
 func (cutOff) KeepsUp() bool            { return false }
 func (c cutOff) RecordSync() RecordSync { return c.recordSync }
 
-// watchCutOff makes so many watches at such a keeper. Each watcher that comes back makes another at once. It returns the number
-// of watches that have ended with no view, by watcher.
-func (w *world) watchCutOff(recordSync RecordSync, watchers int, comeBack bool) (ends []int) {
+// watchCutOff makes so many watches at such a keeper. It returns the number that have ended with no view, by watcher.
+func (w *world) watchCutOff(recordSync RecordSync, watchers int) (ends []int) {
 	k, p := w.keepers[0], w.phone()
 	k.handler, ends = NewHandler(reception{k}, cutOff{k, recordSync}, secret), make([]int, watchers)
-	var watch func(int)
-	watch = func(i int) {
-		fields := binary.AppendUvarint(wire.AppendIDs(nil, k.Heads()), k.summons.digest())
+	fields := binary.AppendUvarint(wire.AppendIDs(nil, k.Heads()), k.summons.digest())
+	for i := range watchers {
 		p.client.call(w.now, 0, kindWatch, fields, func(_ mono.Time, s standing, _ *wire.Reader) {
 			if s.view == (fleet.View{}) {
 				ends[i]++
 			}
-			if comeBack {
-				watch(i)
-			}
 		})
-	}
-	for i := range watchers {
-		watch(i)
 	}
 	return ends
 }
 
-func TestAKeeperThatIsCutOffDoesNotHaveACrowdComeBackEachSecond(t *testing.T) {
-	w := newWorld(t, 1)
-	ends, sum := w.watchCutOff(nil, 2000, true), 0
-	w.run(20*time.Second, nil)
-	for i, count := range ends {
-		if sum += count; count == 0 {
-			t.Fatalf("watcher %d has not been told", i)
+// recovering is a keeper that hears no sibling until a time.
+type recovering struct {
+	*node
+	until mono.Time
+}
+
+func (r recovering) KeepsUp() bool { return r.w.now >= r.until }
+
+// cutOffAll has no keeper hear a sibling for some time. It returns how many watches each has got so far.
+func (w *world) cutOffAll(length time.Duration) *[fleet.Seats]int {
+	var watches [fleet.Seats]int
+	for seat, k := range w.keepers {
+		k.handler = NewHandler(reception{k}, recovering{k, w.now.Add(length)}, secret)
+		serve := k.endpoint.Handler
+		k.endpoint.Handler = func(now mono.Time, r session.Request) {
+			watches[seat] += int(flag(kindOf(r.Body) == kindWatch))
+			serve(now, r)
 		}
 	}
-	unmet.Bound(t, sum <= 20*250, "%d watches have ended in 20 s, and 5,000 would be bearable", sum)
+	return &watches
+}
+
+func TestKeepersThatAreCutOffDoNotHaveACrowdComeBackEachSecond(t *testing.T) {
+	const crowd = 100
+	w := newWorld(t, 1)
+	watches := w.cutOffAll(time.Hour)
+	for range crowd {
+		w.phone().look()
+	}
+	w.run(20*time.Second, nil)
+	if most := slices.Max(watches[:]); most < crowd || most > crowd*5/2 {
+		t.Errorf("%d phones have made these watches at each keeper in 20 s: %v", crowd, *watches)
+	}
+}
+
+func TestAPhoneThatWaitsToLookAgainFollowsButIsNotAssured(t *testing.T) {
+	w := newWorld(t, 1)
+	w.cutOffAll(time.Minute)
+	bob := w.phone()
+	bob.look()
+	for began, doubtedAt := w.now, w.now; w.now.Sub(began) < 50*time.Second; w.run(trip/10, nil) {
+		if !bob.client.Assured() {
+			doubtedAt = w.now
+		} else if assured := w.now.Sub(doubtedAt); assured > 2500*time.Millisecond {
+			t.Fatalf("Bob has been assured for %v by keepers that are cut off", assured)
+		}
+	}
+	w.within(50, "the next pause", func() bool { return bob.client.lookAgainAt.Sub(w.now) > time.Second })
+	news := w.keepers[0].chain(1, 10)
+	give(news, w.keepers...)
+	w.within(1, "the feed", func() bool { return bob.Has(news[0].ID) })
+
+	w.run(25*time.Second, nil)
+	if w.run(time.Minute, func() bool { return !bob.client.Assured() }) {
+		t.Error("Bob is not assured, though the keepers have heard each other again")
+	}
 }
 
 func TestAKeeperThatIsCutOffTellsEachWatcherInTime(t *testing.T) {
@@ -68,7 +107,7 @@ func TestAKeeperThatIsCutOffTellsEachWatcherInTime(t *testing.T) {
 		"a crowd":          {nil, 15_000, 3500 * time.Millisecond},
 	} {
 		w := newWorld(t, 1)
-		ends := w.watchCutOff(c.recordSync, c.watchers, false)
+		ends := w.watchCutOff(c.recordSync, c.watchers)
 		w.run(c.within, nil)
 		for i, count := range ends {
 			if count != 1 {

@@ -47,6 +47,7 @@ type watching struct {
 	// blind is true for a seat whose last answer to a watch in this wake had no view.
 	blind    [fleet.Seats]bool
 	resumeAt mono.Time // or 0
+	lookingAgain
 	// linked is true while the member has several neighbours, which bring it the news too.
 	linked bool
 }
@@ -75,12 +76,12 @@ func (v *Client) stopWatching() {
 
 func (v *Client) endWatch() {
 	v.Sessions.Cancel(v.watch)
-	v.watch, v.follows, v.unwatched = nil, false, false
+	v.watch, v.follows, v.unwatched, v.lookAgainAt = nil, false, false, 0
 	v.reader.Unfollow()
 }
 
 // Assured reports whether the member is Current, and would hear of any news.
-func (v *Client) Assured() bool { return v.current && !v.unwatched }
+func (v *Client) Assured() bool { return v.current && !v.unwatched && v.lookAgainAt == 0 }
 
 // Relieve says that the mesh keeps the member up to date from now on.
 func (v *Client) Relieve(now mono.Time) {
@@ -132,7 +133,7 @@ func (v *Client) tickWatch(now mono.Time) {
 	switch v.abreast = false; {
 	case !v.current:
 		v.endWatch()
-	case v.failing(v.watched) || v.failing(v.followed):
+	case v.failing(v.watched) || v.failing(v.followed) || v.lookAgainAt != 0 && now >= v.lookAgainAt:
 		v.LostTouch(now)
 	case now < v.followAt:
 		v.tickBy(v.followAt)
@@ -158,6 +159,8 @@ func (v *Client) tickWatch(now mono.Time) {
 func (v *Client) renewWatch(now mono.Time) {
 	switch lacks := slices.ContainsFunc(v.seen, v.isNews); {
 	case v.watch != nil:
+	case v.lookAgainAt != 0:
+		v.tickBy(v.lookAgainAt)
 	case lacks && now.Sub(v.seenAt) < watchEvery:
 		v.tickBy(v.seenAt.Add(watchEvery))
 	case lacks && !v.Pulling() && v.member.Fetches():
@@ -180,7 +183,7 @@ func (v *Client) takeNews(now mono.Time, s standing, rest *wire.Reader) {
 	_, heads, _, summons := rest.Byte(), rest.IDs(nil, maxHeads), readBundles(rest), rest.Uvarint()
 	v.watch, v.blind[v.watched] = nil, s.view == (fleet.View{}) || rest.Err() != nil // it refuses, is refilling or cannot keep up
 	if v.blind[v.watched] {
-		v.LostTouch(now)
+		v.lookAgain(now)
 		return
 	}
 	if v.summons = summons; rest.Len() > 0 || summons == 0 { // an empty summons has no bytes
