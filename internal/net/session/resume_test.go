@@ -102,6 +102,22 @@ func TestATicketNeverCostsAWakeARoundTrip(t *testing.T) {
 	}
 }
 
+func TestACallerGetsTheTicketThatItsAnswersLeftNoRoomFor(t *testing.T) {
+	for size := 50; size < 400; size += 10 {
+		l := resumable(t, linktest.Unsigned{})
+		echo := l.ends[server].Handler
+		l.ends[server].Handler = func(_ mono.Time, r Request) { r.Answer(make([]byte, size)) }
+		l.ends[phone].Call(l.now, &Call{To: Server{wire.KeyOf(keyOf(server)), addrs[server]}, Request: []byte{1}, Early: 33, Done: func(mono.Time, []byte) {}})
+		l.run(time.Second, nil)
+		l.ends[server].Handler = echo
+		l.ends[phone].HangUp(l.now)
+		l.run(time.Minute, nil)
+		if _, resumed := l.wake(t, 1); !resumed {
+			t.Errorf("after an answer of %d bytes, the next wake made a full handshake", size)
+		}
+	}
+}
+
 func TestAResumingHelloWithAnyByteChangedGetsNoAnswer(t *testing.T) {
 	l := resumable(t, link.Secure{})
 	hello, _ := l.wake(t, 1)

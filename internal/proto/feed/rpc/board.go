@@ -108,9 +108,9 @@ type slot struct {
 
 // post is the channel's part of an answer. It never changes.
 type post struct {
-	// view is the one under which the fields were read. They go with no other.
+	// view is the one under which the answer was read. That goes with no other.
 	view      fleet.View
-	fields    []byte
+	answer    lookAnswer
 	expiresAt mono.Time
 	// admitted is nil unless the channel is owned. It then holds, as wire.Key, the clients that the handler has found to have
 	// a role. The handler starts a new set whenever a record arrives that could take a role away.
@@ -161,8 +161,10 @@ func (b *Board) read(now mono.Time, wall time.Time, from wire.Key, request []byt
 	if !s.proves(from, shown) {
 		return nil, LookNote{}
 	}
-	answer = standing{view: p.view, list: standings.List}.append(make([]byte, 0, 16+len(p.fields)))
-	return append(answer, p.fields...), LookNote{s.poster, readLookEnd(from, &r)}
+	end := readLookEnd(from, &r)
+	fields := p.answer.fieldsFor(readHint(&r))
+	answer = standing{view: p.view, list: standings.List}.append(make([]byte, 0, 16+len(fields)))
+	return append(answer, fields...), LookNote{s.poster, end}
 }
 
 // LookNote tells the engine of a look that the board has answered. Losing one costs at most a push that reminds a phone of

@@ -20,7 +20,7 @@ import (
 // channel's ID and a proof, and an answer with a standing. Then they hold:
 //
 //	kind       request                                 answer
-//	look       the digest of the holes that it knows   the heads on disk, any summons, and the holes
+//	look       its holes' digest, a hint at its heads  the heads on disk or their digest, any summons, and the holes
 //	fetch      IDs, and what it has of a long bundle   bundles, or a part of one, or "busy"
 //	read       a feed.Request                          a stream that has no standing, or else "busy"
 //	watch      heads, and a summons' digest            once those change: the heads, and any new summons
@@ -174,9 +174,7 @@ func flag(set bool) byte {
 
 // LookCall returns a call for one keeper's heads, for a load generator that has no log.
 func LookCall(link wire.Secret, self wire.Key, to fleet.Keeper, done func(fleet.View, []wire.ID, fleet.Refusal)) *session.Call {
-	call := newCall(link, self, to, kindLook, nil, func(_ mono.Time, s standing, rest *wire.Reader) { done(s.view, rest.IDs(nil, maxHeads), s.refusal) })
-	call.Urgent = true // as a wake's is
-	return call
+	return WakeCall(link, self, to, nil, func(view fleet.View, heads []wire.ID, _ bool, refusal fleet.Refusal) { done(view, heads, refusal) })
 }
 
 // DepositCall is LookCall for the deposit of a bundle.

@@ -165,8 +165,9 @@ func (d *Handler) serve(now mono.Time, k kind, shown proof, request session.Requ
 	}
 	switch k {
 	case kindLook:
-		d.answer(request, d.look(now, r))
-		d.takeLookEnd(readLookEnd(request.From(), r))
+		answer, end := abridge(d.look(now, r), d.backend.Heads()), readLookEnd(request.From(), r)
+		d.answer(request, answer.fieldsFor(readHint(r)))
+		d.takeLookEnd(end)
 	case kindFetch:
 		if f := readFetch(r); r.Err() == nil {
 			d.fetch(now, request, f)

@@ -17,3 +17,14 @@ func DepositChainCall(link wire.Secret, self wire.Key, to fleet.Keeper, chain []
 func FetchCall(link wire.Secret, self wire.Key, to fleet.Keeper, fields []byte, done func(answer []byte)) *session.Call {
 	return newCall(link, self, to, kindFetch, fields, func(_ mono.Time, _ standing, rest *wire.Reader) { done(rest.Bytes(rest.Len())) })
 }
+
+// WakeCall is LookCall for a phone that has some heads. If known is false, the keeper has others, and must be asked again with none.
+func WakeCall(link wire.Secret, self wire.Key, to fleet.Keeper, has []wire.ID, done func(view fleet.View, heads []wire.ID, known bool, refusal fleet.Refusal)) *session.Call {
+	own := hintAt(has)
+	call := newCall(link, self, to, kindLook, own.appendHint(nil), func(_ mono.Time, s standing, rest *wire.Reader) {
+		heads, known := own.read(rest)
+		done(s.view, heads, known, s.refusal)
+	})
+	call.Urgent, call.Early = true, call.Early+own.room() // as a wake's is
+	return call
+}

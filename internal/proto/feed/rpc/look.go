@@ -39,6 +39,8 @@ type round struct {
 	debt debtor
 	// urgent is true if a call of Sync, or a wake, has asked for it.
 	urgent bool
+	// needsList is true once a keeper has taken its hint for one at other heads.
+	needsList bool
 	// heads holds those of each keeper, up to the highest that the log on disk lacks.
 	heads   [fleet.Seats][]wire.ID
 	records records
@@ -170,8 +172,16 @@ func (v *Client) endLooks(now mono.Time) {
 func (v *Client) askHeads(now mono.Time, r *round, seat int) {
 	known := v.holes[seat]
 	fields, answered := v.signLook(known.lookFields())
-	r.voters[seat].call = v.ask(now, seat, kindLook, fields, func(now mono.Time, s standing, rest *wire.Reader) {
-		heads := rest.IDs(nil, maxHeads)
+	var own hintedHeads
+	if !r.needsList {
+		own = hintAt(v.member.Heads())
+	}
+	r.voters[seat].call = v.ask(now, seat, kindLook, own.appendHint(fields), func(now mono.Time, s standing, rest *wire.Reader) {
+		heads, named := own.read(rest)
+		if !named {
+			r.voters[seat].call, r.needsList = nil, true
+			return
+		}
 		if s.refusal == 0 && rest.Err() != nil {
 			s.refusal = fleet.Broken
 		}
@@ -194,6 +204,7 @@ func (v *Client) askHeads(now mono.Time, r *round, seat int) {
 			r.later.named[seat] = r.heads[seat]
 		}
 	})
+	r.voters[seat].call.Early += own.room()
 	if r.voters[seat].call.Urgent = r.urgent; v.member.RecordSync() != nil {
 		r.voters[seat].call.Early += ownedSummons
 	}

@@ -78,7 +78,7 @@ func (p *Poster) post(now mono.Time) {
 		p.slot.post.Store(nil)
 		return
 	}
-	next := &post{view: view, fields: d.look(now, new(wire.Reader)), expiresAt: now.Add(quietLife), admitted: p.admitted}
+	next := &post{view: view, answer: abridge(d.look(now, new(wire.Reader)), d.backend.Heads()), expiresAt: now.Add(quietLife), admitted: p.admitted}
 	if p.channel.Restless() {
 		next.expiresAt = now.Add(restlessLife)
 	}
