@@ -14,8 +14,6 @@ type keepers struct {
 	fleet    *wakes.Fleet
 	crowd    *wakes.Crowd
 	backlogs *wakes.Backlogs
-	// woken is how many of the crowd's phones have woken since the keeper started.
-	woken int
 }
 
 func startKeepers(ctx context.Context, binary, dir string, network wakes.Network, config Config) (_ system, err error) {
@@ -48,15 +46,13 @@ func (k *keepers) begin(ctx context.Context, binary string) (string, error) {
 			return "", err
 		}
 	}
-	k.woken = 0
 	return fmt.Sprintf("serving %.2f s and ready %.2f s after a kill", serving.Seconds(), ready.Seconds()), nil
 }
 
-func (k *keepers) prepare(_ context.Context, load Load) (parts []part) {
+func (k *keepers) prepare(ctx context.Context, load Load) (parts []part) {
 	duration := k.config.Duration
 	if load.Wakes > 0 {
-		k.handOutTickets(load)
-		parts = append(parts, timed("wakes", duration, k.crowd.PrepareWakes(load.Wakes, duration)))
+		parts = append(parts, k.prepareWakes(ctx, load))
 	}
 	if asked := fleet.Seats; load.Sends > 0 {
 		if load.Alone {
@@ -73,17 +69,31 @@ func (k *keepers) prepare(_ context.Context, load Load) (parts []part) {
 	return parts
 }
 
-// handOutTickets has each phone of the load wake once, unless it has already or the load is cold.
-func (k *keepers) handOutTickets(load Load) {
-	phones := int(float64(load.Wakes) * k.config.Duration.Seconds())
-	if load.Cold {
-		k.crowd.Forget()
-		k.woken = 0
-	} else if k.woken < phones {
-		rate := k.config.ColdRate
-		k.crowd.PrepareWakes(rate, time.Duration(phones/rate+1)*time.Second)()
-		k.woken = phones
+// prepareWakes gives the channels their heads, and the load new phones. Earlier ones may lack tickets, or wait in line.
+func (k *keepers) prepareWakes(ctx context.Context, load Load) part {
+	k.crowd.Forget()
+	heads, err := k.crowd.SetHeads(ctx, load.Heads)
+	if err == nil && !load.Cold {
+		err = k.handOutTickets(int(float64(load.Wakes) * k.config.Duration.Seconds()))
 	}
+	if err != nil {
+		return func() (string, error) { return "wakes not run", err }
+	}
+	run := timed("wakes", k.config.Duration, k.crowd.PrepareWakes(load.Wakes, k.config.Duration, load.Behind))
+	return func() (string, error) {
+		line, err := run()
+		return fmt.Sprintf("%s heads %.1f", line, heads), err
+	}
+}
+
+// handOutTickets has so many phones wake once.
+func (k *keepers) handOutTickets(phones int) error {
+	rate := k.config.ColdRate
+	outcome := k.crowd.PrepareWakes(rate, time.Duration(phones/rate+1)*time.Second, 0)()
+	if lacking := k.crowd.Ticketless(); lacking > phones/100 {
+		return fmt.Errorf("%d of %d phones have got no ticket: lower --cold-rate", lacking, outcome.Calls)
+	}
+	return outcome.Err
 }
 
 func (k *keepers) servers() *wakes.Servers { return k.fleet.Servers }

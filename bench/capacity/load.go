@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// usualHeads is about how many a look finds after the benchmark's sends.
+const usualHeads = 12
+
 // Load is what one server is offered.
 type Load struct {
 	text string
@@ -16,6 +19,8 @@ type Load struct {
 	Readers int
 	// Cold has each wake come from a phone that has no resumption ticket.
 	Cold bool
+	// Heads is how many each channel has when the wakes begin. Each phone lacks those of Behind of its channels.
+	Heads, Behind int
 	// Alone has messages go to the measured keeper only, so that a small machine can load it fully. Its siblings copy them by polls.
 	Alone bool
 	// Reading has the authors cite the heads that a keeper shows, as phones do.
@@ -28,7 +33,7 @@ type Load struct {
 
 // ParseLoad reads a text such as "wakes=5000,sends=2000,cold,only=new".
 func ParseLoad(text string) (load Load, err error) {
-	load.text = text
+	load.text, load.Heads = text, usualHeads
 	for part := range strings.SplitSeq(text, ",") {
 		switch name, value, _ := strings.Cut(part, "="); name {
 		case "wakes":
@@ -37,6 +42,10 @@ func ParseLoad(text string) (load Load, err error) {
 			load.Sends, err = parseCount(value)
 		case "readers":
 			load.Readers, err = parseCount(value)
+		case "heads":
+			load.Heads, err = parseCount(value)
+		case "behind":
+			load.Behind, err = parseCount(value)
 		case "rest":
 			load.Rest, err = time.ParseDuration(value)
 		case "cold":

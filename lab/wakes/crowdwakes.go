@@ -1,8 +1,10 @@
 package wakes
 
 import (
+	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
@@ -26,16 +28,30 @@ type look struct {
 	channel *channel
 	// receipted is a height for which the keeper had given a receipt when the wake began.
 	receipted uint64
-	call      *session.Call
-	backoff   backoff
+	// has holds the heads that the phone has in that channel.
+	has     []wire.ID
+	call    *session.Call
+	backoff backoff
 }
 
 // Forget replaces the phones that wake by new ones, which have no resumption tickets.
 func (c *Crowd) Forget() { c.sleepers = nil }
 
+// Ticketless returns how many of the phones that have woken hold no resumption ticket.
+func (c *Crowd) Ticketless() int {
+	var count atomic.Int64
+	c.eachSocket(len(c.sleepers), func(i int) {
+		if p := c.sleepers[i]; len(p.ExportTickets(p.now(), time.Now())) == 0 {
+			count.Add(1)
+		}
+	})
+	return int(count.Load())
+}
+
 // PrepareWakes makes the hellos of wakes at the first keeper, each of another phone, and returns what runs them. A phone that has
 // woken before has a ticket, if its keeper issues any. Every answer is checked against the receipts that the keeper has given.
-func (c *Crowd) PrepareWakes(rate int, duration time.Duration) func() Outcome {
+// The phones have all that their channels hold by now, except that each is behind in so many of them.
+func (c *Crowd) PrepareWakes(rate int, duration time.Duration, behind int) func() Outcome {
 	s := newSchedule(rate, duration)
 	wakes := make([]wake, len(s.took))
 	c.sleepers = append(c.sleepers, make([]*crowdPhone, max(0, len(wakes)-len(c.sleepers)))...)
@@ -44,7 +60,7 @@ func (c *Crowd) PrepareWakes(rate int, duration time.Duration) func() Outcome {
 			c.sleepers[i] = c.newPhone(i)
 		}
 		wakes[i] = wake{crowdPhone: c.sleepers[i], schedule: s, number: i}
-		wakes[i].prepare(c.Phones)
+		wakes[i].prepare(c.Phones, behind)
 	})
 	return func() Outcome {
 		outcome := s.run(func(i int) { wakes[i].socket.with(wakes[i].begin) })
@@ -66,18 +82,37 @@ func (c *Crowd) eachSocket(count int, use func(number int)) {
 	all.Wait()
 }
 
-func (w *wake) prepare(p *Phones) {
+func (w *wake) prepare(p *Phones, behind int) {
 	w.preparing, w.preparedAt, w.waiting = true, time.Now(), len(w.looks)
 	for i := range w.looks {
-		w.looks[i].channel = &p.channels[Pick(len(p.channels))]
-		w.ask(&w.looks[i], p.list.Keepers[0])
+		l := &w.looks[i]
+		l.channel = &p.channels[Pick(len(p.channels))]
+		if l.has = l.channel.allHeads(); i < behind {
+			l.has = otherHeads(len(l.has))
+		}
+		w.ask(l, p.list.Keepers[0])
 	}
 	w.Flush(w.now())
 	w.preparing = false
 }
 
+// otherHeads returns so many that no keeper has.
+func otherHeads(count int) []wire.ID {
+	heads := make([]wire.ID, count)
+	for i := range heads {
+		heads[i].Height = uint64(i + 1)
+		rand.Read(heads[i].Hash[:])
+	}
+	return heads
+}
+
 func (w *wake) ask(l *look, keeper fleet.Keeper) {
-	l.call = rpc.LookCall(l.channel.link, w.public(), keeper, func(view fleet.View, heads []wire.ID, refusal fleet.Refusal) {
+	l.call = rpc.WakeCall(l.channel.link, w.public(), keeper, l.has, func(view fleet.View, heads []wire.ID, known bool, refusal fleet.Refusal) {
+		if !known {
+			l.has = nil
+			w.ask(l, keeper)
+			return
+		}
 		if refusal == fleet.Opening { // the keeper is overloaded
 			l.backoff.retry(w.socket, func() {
 				if w.waiting > 0 {

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/invite"
 	"kestrel.example/skein/internal/format/wire"
@@ -52,9 +50,14 @@ type channel struct {
 
 // newestHeads returns what a new message cites.
 func (c *channel) newestHeads() []wire.ID {
+	heads := c.allHeads()
+	return heads[max(0, len(heads)-mostDeps):]
+}
+
+func (c *channel) allHeads() []wire.ID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.heads[max(0, len(c.heads)-mostDeps):]
+	return c.heads
 }
 
 // advance takes a message that has been kept.
@@ -187,23 +190,18 @@ func (p *Phones) linger(ctx context.Context, a *author) {
 
 // Send gives a message to all three keepers, and waits until it is kept.
 func (p *Phones) Send(ctx context.Context) error {
-	return p.sendIn(ctx, &p.channels[Pick(len(p.channels))])
+	c := &p.channels[Pick(len(p.channels))]
+	return p.sendIn(ctx, c, c.newestHeads())
 }
 
 // WriteToAll gives each channel a message.
 func (p *Phones) WriteToAll(ctx context.Context) error {
-	var all errgroup.Group
-	all.SetLimit(Authors)
-	for i := range p.channels {
-		all.Go(func() error { return p.sendIn(ctx, &p.channels[i]) })
-	}
-	return all.Wait()
+	return p.eachChannel(func(i int) error { return p.sendIn(ctx, &p.channels[i], p.channels[i].newestHeads()) })
 }
 
-func (p *Phones) sendIn(ctx context.Context, c *channel) error {
+func (p *Phones) sendIn(ctx context.Context, c *channel, deps []wire.ID) error {
 	a := <-p.authors
 	defer func() { go p.linger(ctx, a) }()
-	deps := c.newestHeads()
 	b := wire.NewSolo(c.id, a.key, wire.Nonce{1}, deps, Payload())
 	var views [fleet.Seats]fleet.View // of the receipts
 	var latest fleet.View
