@@ -273,7 +273,7 @@ func (r *Reader) holderFor(s *slice, h *holder) *holder {
 func (r *Reader) slicers(now mono.Time) []*holder {
 	nearEnd := len(r.helpers) > 1 && r.cut+keepersLead > r.lastSliceFrom()
 	unfit := func(h *holder) bool {
-		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || max(topOf(h.heads), h.top, r.keepersTop) <= r.handed)
+		return now < h.restUntil || h.dismissed || r.failing(h) || !h.helper && (nearEnd || topOf(h.heads) <= r.handed)
 	}
 	holders := slices.DeleteFunc(slices.Concat(r.helpers, r.mirrors, r.keepers), unfit)
 	if r.repairs > 1 { // another holder gets the second try
