@@ -20,7 +20,18 @@ func (w *world) keepersSent() (bytes int) {
 
 // Authors who sleep write low messages, each keeper logs those in its own order, and Bob reads from another keeper each time.
 func TestAPositionServesAtAnyKeeperWhateverItsOrder(t *testing.T) {
-	w := newWorld(t, 1)
+	const seeds = 30
+	mean := 0.0
+	for seed := range uint64(seeds) {
+		mean += readFromEachKeeperInTurn(newWorld(t, seed)) / seeds
+	}
+	if mean > 1.235 {
+		t.Errorf("Bob was sent %.3f bytes for each that he has logged", mean)
+	}
+}
+
+// readFromEachKeeperInTurn returns the bytes that the keepers have sent for each that Bob has logged.
+func readFromEachKeeperInTurn(w *world) float64 {
 	bob, sleepers := w.phone(), []*node{w.sleeper(nil), w.sleeper(nil), w.sleeper(nil), w.sleeper(nil)}
 	var all []*wire.Bundle
 	for round := range 30 {
@@ -45,9 +56,10 @@ func TestAPositionServesAtAnyKeeperWhateverItsOrder(t *testing.T) {
 		bob.endpoint.HangUp(w.now)
 		w.run(time.Minute, nil)
 	}
-	if sent := w.keepersSent(); len(bob.log) != len(all) || float64(sent) > 1.25*float64(bob.logged) {
-		t.Errorf("Bob has %d of %d messages, of %d bytes, and was sent %d", len(bob.log), len(all), bob.logged, sent)
+	if len(bob.log) != len(all) {
+		w.Errorf("Bob has %d of %d messages", len(bob.log), len(all))
 	}
+	return float64(w.keepersSent()) / float64(bob.logged)
 }
 
 // His own message is the last in the keepers' logs, and the backlog before it is no higher.
