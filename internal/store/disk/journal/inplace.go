@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"path"
 	"slices"
 
 	"kestrel.example/skein/internal/store/disk"
@@ -14,7 +15,7 @@ import (
 
 // On a full disk a spoiled journal can neither be emptied nor take a release. The items of all settled files are then turned into
 // releases where they stand, and their bodies zeroed. Each step changes one half of a zone, and a replay can do with the other.
-// That reads both zones whole, so it is done for all folders at once: a keeper may have to scrub thousands in one commit.
+// That reads both zones whole, so what it leaves is remembered: a keeper may have to scrub thousands of folders in one commit.
 
 // mishaps is what has gone wrong in the present zones.
 type mishaps struct {
@@ -23,44 +24,57 @@ type mishaps struct {
 	failedAt int64
 	// unsynced is true after a scrub has failed. The system may then show bytes that it will never write.
 	unsynced bool
-	// noRoom is true if a scrub has found the disk full since the commit was planned.
-	noRoom bool
-	// swept is true once the zones have no bodies but those of held files.
-	swept bool
+	// left, unless nil, holds the files whose bodies the last scrub in place has left in the zones.
+	left map[string]bool
 }
 
-// scrubInPlace settles a folder's files, and does that unless it has been done for them. The caller holds writing.
-func (j *Journal) scrubInPlace(dir string) error {
-	files := j.pick(scrubbedWith(dir))
-	if err := j.settleAll(files); err != nil || len(files) == 0 && j.swept {
-		return err
+// knownClean reports whether a scrub in place has left nothing of a folder's. The caller holds writing.
+func (j *Journal) knownClean(dir string) bool {
+	for name := range j.left {
+		if path.Dir(name) == dir {
+			return false
+		}
 	}
+	return j.left != nil && len(j.pick(scrubbedWith(dir))) == 0
+}
+
+// scrubInPlace does that for a folder whose files are all settled. The caller holds writing.
+func (j *Journal) scrubInPlace(dir string) error {
 	// A failed try to empty the journal may have removed or replaced a zone, which a power loss would bring back as it was.
 	if err := j.SyncDir("."); err != nil {
 		return err
 	}
-	owed := map[string]bool{}
-	for _, f := range j.pick(isOwed) {
-		owed[f.name] = true
-	}
+	asked, owed, left := j.names(scrubbedWith(dir)), j.names(isOwed), map[string]bool{}
+	needed := func(name string) bool { return asked[name] || path.Dir(name) == dir }
+	may := func(name string) bool { return !owed[name] }
 	for _, name := range zoneNames {
 		file, err := j.FS.Open(name)
 		if err == nil {
-			err = errors.Join(j.scrubZone(file, func(name string) bool { return !owed[name] }), file.Close())
+			err = errors.Join(j.scrubZone(file, needed, may, left), file.Close())
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			j.unsynced, j.swept = true, false
+			j.unsynced, j.left = true, nil
 			return err
 		}
 	}
-	j.unsynced, j.swept = false, true
+	j.unsynced, j.left = false, left
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	maps.DeleteFunc(j.files, func(name string, _ *heldFile) bool { return !owed[name] })
+	maps.DeleteFunc(j.files, func(name string, _ *heldFile) bool { return !owed[name] && !left[name] })
 	return nil
 }
 
-func (j *Journal) scrubZone(file disk.File, pick func(name string) bool) error {
+func (j *Journal) names(pick func(*heldFile) bool) map[string]bool {
+	names := map[string]bool{}
+	for _, f := range j.pick(pick) {
+		names[f.name] = true
+	}
+	return names
+}
+
+// scrubZone releases all the files that it may, and adds the others to left. It writes nothing if it has none that is needed,
+// since even overwriting can take room.
+func (j *Journal) scrubZone(file disk.File, needed, may func(name string) bool, left map[string]bool) error {
 	half := halfOf(file)
 	data := make([]byte, 2*half)
 	if _, err := file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
@@ -69,11 +83,20 @@ func (j *Journal) scrubZone(file disk.File, pick func(name string) bool) error {
 	c := copies{data[:half], data[half:]}
 	entries, _ := c.entries()
 	entries = slices.DeleteFunc(entries, func(e entry) bool { return e.generation == j.failedIn && e.end > j.failedAt })
-	whole, zeroed, released, end := scrubbed(entries, half, pick)
+	_, _, enough, _ := scrubbed(entries, half, needed)
 	inner := func(half []byte) []byte { return half[labelSize : len(half)-labelSize] }
-	if !j.unsynced && bytes.Equal(inner(c[0]), inner(released)) && bytes.Equal(inner(c[1]), inner(released)) {
+	needless := !j.unsynced && bytes.Equal(inner(c[0]), inner(enough)) && bytes.Equal(inner(c[1]), inner(enough))
+	for _, e := range entries {
+		for _, it := range e.items {
+			if it.parts != nil && it.kind != kindRelease && (needless || !may(it.name)) {
+				left[it.name] = true
+			}
+		}
+	}
+	if needless {
 		return nil
 	}
+	whole, zeroed, released, end := scrubbed(entries, half, may)
 	// A replay takes an entry's head from the first half that has it, and each body from any that matches.
 	for _, step := range []struct {
 		half int64

@@ -124,3 +124,26 @@ func TestAScrubInPlaceFailsUntilTheZonesNamesAreDurable(t *testing.T) {
 		t.Error("the scrub has succeeded, and the text is back")
 	}
 }
+
+// On a volume that copies on write, even a scrub in place takes room.
+func TestAScrubWorksOnADiskThatTakesNoWrites(t *testing.T) {
+	t.Parallel()
+	o := newOwner(2)
+	check(o.commit(100, o.books[0]))
+	o.disk.SetFull(true)
+	if err := o.Scrub(o.books[0].dir); !errors.Is(err, disk.ErrFull) {
+		t.Fatalf("a scrub beside an unwritten note gives %v", err)
+	}
+	if err := o.Scrub(o.discard().dir); err != nil {
+		t.Errorf("once that note is removed: %v", err)
+	}
+
+	o = newOwner(2)
+	check(o.commit(100, o.books[0]))
+	if o.disk.SetFull(true); o.Empty() == nil {
+		t.Fatal("it has been emptied")
+	}
+	if err := o.Scrub(o.books[1].dir); err != nil {
+		t.Errorf("a folder with nothing in the journal: %v", err)
+	}
+}

@@ -49,7 +49,6 @@ func (j *Journal) Plan(batches []*disk.Batch, limit func() int64) []disk.Syncer 
 	for _, b := range batches {
 		j.typical += (min(maxBatch, sizeOf(b)) - j.typical) / 4
 	}
-	j.noRoom = false
 	j.finishMaking()
 	j.reviewSize(len(batches), limit)
 	size := j.admit(batches)
