@@ -1,6 +1,10 @@
 package engine
 
 import (
+	"math"
+	"slices"
+
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -8,6 +12,7 @@ import (
 	"kestrel.example/skein/internal/proto/feed/push"
 	"kestrel.example/skein/internal/proto/feed/rpc"
 	"kestrel.example/skein/internal/proto/member/fleetclient"
+	"kestrel.example/skein/internal/proto/member/throttle"
 	"kestrel.example/skein/internal/proto/member/watermark"
 	"kestrel.example/skein/internal/store"
 )
@@ -98,6 +103,7 @@ func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 	if messages = v.outbox.Unkept(bytes); v.held.HoldsForStart() {
 		return nil, false
 	} else if len(messages) > 0 {
+		messages = v.withRestOfPack(messages)
 		return messages, len(v.Peers()) > 0 && !v.fed && (len(messages) > 1 || v.election.Working(v.Now()))
 	}
 	if b := v.fleetClient.NextUnkept(); b != nil {
@@ -109,6 +115,33 @@ func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 		}
 	}
 	return nil, false
+}
+
+// withRestOfPack extends unkept messages to the end of the bundle that holds the last, so that no two deposits share a bundle.
+func (v *visited) withRestOfPack(messages []*wire.Bundle) []*wire.Bundle {
+	pack := v.OwnPack(messages[len(messages)-1].ID)
+	if pack == nil {
+		return messages
+	}
+	all, end := v.outbox.Unkept(math.MaxInt), len(messages)
+	for end < len(all) && pack.Find(all[end].ID) != nil {
+		end++
+	}
+	return all[:end]
+}
+
+func (v *visited) AuthorLimit() flow.Limit { return throttle.Limit }
+
+func (v *visited) OwnPack(message wire.ID) *wire.Bundle {
+	id, packed := v.store.Enclosing(message)
+	if !packed {
+		return nil
+	}
+	b := (*Channel)(v).servable(id)
+	if b == nil || b.Publisher != v.node.Key() || slices.ContainsFunc(b.Messages, func(m wire.Message) bool { return m.Author != b.Publisher }) {
+		return nil
+	}
+	return b
 }
 
 func (v *visited) Kept(b *wire.Bundle, from uint64) {

@@ -125,6 +125,7 @@ func TestASkipBesideAFailedCommitLeavesNoMessageOutsideItsGaps(t *testing.T) {
 	var last wire.ID
 	for i := range 70 {
 		last = ann.send(strconv.Itoa(i))
+		w.run(100 * time.Millisecond) // a burst would share one bundle, and a skip splits none
 	}
 	w.run(time.Second)
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/skein/internal/base/flow"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
@@ -34,6 +35,10 @@ type Depositor interface {
 	// Unkept returns the next messages to be kept, of up to about so many bytes. Each follows the one before. Spreading
 	// is true if they will soon reach the keepers through the mesh.
 	Unkept(bytes int) (messages []*wire.Bundle, spreading bool)
+	// AuthorLimit returns how fast a keeper takes one author's messages.
+	AuthorLimit() flow.Limit
+	// OwnPack returns the bundle in which the member has packed and logged a message of its own, or nil.
+	OwnPack(message wire.ID) *wire.Bundle
 	// Kept says that a message is, with all that it follows down to a height.
 	Kept(message *wire.Bundle, from uint64)
 	// Disclaimer returns its word on an ID that a keeper lacks. It has none if it holds the ID or would wait for it.
@@ -42,6 +47,8 @@ type Depositor interface {
 
 type depositing struct {
 	deposit *deposit // or nil
+	// authored counts the bytes of the member's deposits against its limit.
+	authored flow.Bucket
 }
 
 type deposit struct {
@@ -130,10 +137,27 @@ func (v *Client) tickDeposit(now mono.Time) {
 		if d == nil || messages[0].ID != d.messages[0].ID || surplus != d.surplus {
 			v.stopDepositing()
 			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading, surplus: surplus}
+			v.keepToLimit(now, v.deposit)
 		}
 	}
 	v.pursue(now, v.deposit)
 	v.sendAhead(now, v.deposit)
+}
+
+// keepToLimit delays a new deposit while the member is over its limit. A keeper would drop the page after its upload.
+func (v *Client) keepToLimit(now mono.Time, d *deposit) {
+	if d.spreading || d.surplus {
+		return
+	}
+	limit := v.member.AuthorLimit()
+	if v.authored.Left(now, limit) <= 0 {
+		for seat := range d.voters {
+			d.voters[seat].againAt = v.authored.Refilled(now, limit)
+		}
+	}
+	for _, b := range d.messages {
+		v.authored.Spend(now, limit, len(b.Raw))
+	}
 }
 
 // sendAhead gives the packer of a busy channel the short messages that were saved after a deposit began. They would otherwise wait
@@ -250,7 +274,8 @@ func (v *Client) disclaim(lacks []wire.ID, p *page) (all []frame.Disclaimer) {
 	return all
 }
 
-// supply returns what to send a keeper, lowest first.
+// supply returns what to send a keeper, lowest first. Messages that the member has packed go in its bundles. The keeper will need
+// those in any case, and if it had the messages first, every log would get them in two forms.
 func (v *Client) supply(d *deposit, share *share) (p page) {
 	if p.limit = v.uploadBytes(); len(share.lacks) == 0 && d.spreading {
 		return p
@@ -264,14 +289,18 @@ func (v *Client) supply(d *deposit, share *share) (p page) {
 		}
 	}
 	if len(share.lacks) == 0 || slices.Contains(share.lacks, d.last().ID) {
+		var last *wire.Bundle
 		for _, b := range d.messages {
-			p.add(b)
+			if last == nil || last.Find(b.ID) == nil {
+				last = cmp.Or(v.member.OwnPack(b.ID), b)
+				p.add(last)
+			}
 		}
 	}
 	// Of a lower branch it is sent ever more, so that a long one takes few round trips.
 	queue := slices.Clone(share.lacks)
 	for i := 0; i < len(queue) && i < len(share.lacks)+share.ancestors && !p.full(); i++ {
-		if b := v.member.Bundle(queue[i]); p.add(b) {
+		if b := cmp.Or(v.member.OwnPack(queue[i]), v.member.Bundle(queue[i])); p.add(b) {
 			queue = append(queue, b.Parents...)
 		}
 	}
