@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -35,11 +34,7 @@ type debtor struct {
 }
 
 func (v *Client) newDebtor(number Round) debtor {
-	d := debtor{number: number, heads: slices.Clone(v.member.Heads())}
-	if messages, _ := v.member.Unkept(math.MaxInt); len(messages) > 0 {
-		d.written = messages[len(messages)-1].ID.Height
-	}
-	return d
+	return debtor{number: number, heads: slices.Clone(v.member.Heads()), written: v.lastUnkept()}
 }
 
 func among(sorted []wire.ID, id wire.ID) bool {

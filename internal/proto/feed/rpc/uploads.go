@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -46,6 +47,8 @@ type uploads struct {
 	small int
 	// since is when the first long page was sent, or 0.
 	since mono.Time
+	// backlogTo is the height of the last message that was unkept when the wake began.
+	backlogTo uint64
 	// waits is true while another channel has the uplink.
 	waits bool
 }
@@ -54,6 +57,23 @@ func (v *Client) resetUploads() {
 	if v.uploads = (uploads{}); v.member.Thin().Up {
 		v.uploads.small = smallestPage
 	}
+	v.uploads.backlogTo = v.lastUnkept()
+}
+
+// lastUnkept returns the height of the member's last unkept message, or 0.
+func (v *Client) lastUnkept() uint64 {
+	messages, _ := v.member.Unkept(math.MaxInt)
+	if len(messages) == 0 {
+		return 0
+	}
+	return messages[len(messages)-1].ID.Height
+}
+
+// UploadsBacklog reports whether long pages of what the member wrote before this wake are getting to the keepers.
+// If it linked meanwhile, each neighbour and each keeper would fetch all of that from it again.
+func (v *Client) UploadsBacklog() bool {
+	d := v.deposit
+	return d != nil && !d.stuck && !d.surplus && d.last().ID.Height <= v.uploads.backlogTo && GoesToOne(d.messages)
 }
 
 // watchUpload gives a long page its deadline, which only the acknowledgements of its bytes renew. When that passes, the page goes
