@@ -26,7 +26,7 @@ func (g *Graph) Abridge(synced func(wire.ID) bool) {
 		}
 		b := g.parse(p).Without(g.channel, func(*wire.Message) bool { return true })
 		g.charge(p, -1)
-		p.Contents, p.raw, p.messages, p.spent = b.Contents, b.Raw, len(b.Messages), true
+		p.Contents, p.raw, p.messages, p.spent, p.survey = b.Contents, b.Raw, len(b.Messages), true, nil
 		g.charge(p, 1)
 	}
 }

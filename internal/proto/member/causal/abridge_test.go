@@ -1,7 +1,6 @@
 package causal_test
 
 import (
-	"math"
 	"slices"
 	"testing"
 
@@ -23,7 +22,7 @@ func TestIndependentMessagesFlowPastAMissingOne(t *testing.T) {
 		b := wire.NewPacked(wire.ChannelID{}, author, []wire.ID{chain[i].ID}, []*wire.Message{&last.Messages[0]})
 		chain = append(chain, b)
 		m.add(b, 0)
-		if err := m.graph.Unpack(math.MaxUint64); err != nil || !m.has[last.ID] {
+		if err := m.graph.Unpack(); err != nil || !m.has[last.ID] {
 			t.Fatalf("message %d is not delivered: %v", i, err)
 		}
 		if m.graph.WantsAbridging() {

@@ -281,6 +281,7 @@ func (g *Graph) parse(p *parked) *wire.Bundle {
 
 // Recheck releases what waits for IDs that have become satisfied without an Append.
 func (g *Graph) Recheck() error {
+	g.forgetSurveys()
 	for _, id := range ascending(g.waiting) {
 		if g.log.Satisfied(id) {
 			g.resolve(id)
@@ -289,10 +290,10 @@ func (g *Graph) Recheck() error {
 	return g.Retry()
 }
 
-// Unpack delivers the parked messages under a height that wait only because they came in one bundle with others.
-func (g *Graph) Unpack(under uint64) error {
+// unpackUnder is Unpack for the messages under a height. It parses all that may hold one.
+func (g *Graph) unpackUnder(under uint64) error {
 	for _, m := range g.Blocked(under, math.MaxInt) {
-		if slices.ContainsFunc(m.Deps, func(dep wire.ID) bool { return !g.log.Satisfied(dep) }) {
+		if !g.isFree(m) {
 			continue
 		}
 		if err := g.Add(m.Alone(), Origin{Source: Own}); err != nil {
@@ -341,5 +342,5 @@ func (g *Graph) Drain(under uint64) error {
 	g.released = mono.Never
 	defer func() { g.released = 0 }()
 	g.free(mono.Never)
-	return errors.Join(g.Retry(), g.Unpack(under))
+	return errors.Join(g.Retry(), g.unpackUnder(under))
 }

@@ -323,7 +323,7 @@ func TestMessageIsTakenOutOfABundleThatWaitsForIt(t *testing.T) {
 	if needed := m.graph.Needed(); !slices.Equal(needed, []wire.ID{gone.ID}) {
 		t.Errorf("it needs %v", needed)
 	}
-	if err := m.graph.Unpack(math.MaxUint64); err != nil || !m.has[again.ID] || m.graph.Copies() != 1 {
+	if err := m.graph.Unpack(); err != nil || !m.has[again.ID] || m.graph.Copies() != 1 {
 		t.Errorf("%d messages are left: %v", m.graph.Copies(), err)
 	}
 }

@@ -78,7 +78,7 @@ func ascending[V any](m map[wire.ID]V) []wire.ID {
 }
 
 // Needed returns every ID that some parked message, or one of the bundles wanted, will have to wait for, and that no parked
-// bundle is or holds, in ascending order. It parses all that is parked.
+// bundle is or holds, in ascending order.
 func (g *Graph) Needed(wanted ...wire.ID) []wire.ID {
 	needed, here := map[wire.ID]bool{}, map[wire.ID]bool{}
 	// A bundle is higher than all that it cites, so going down meets each after those that need it.
@@ -89,11 +89,8 @@ func (g *Graph) Needed(wanted ...wire.ID) []wire.ID {
 			here[message] = true
 		}
 		if needed[id] || g.holdsNews(p) || slices.Contains(wanted, id) {
-			b := g.parse(p)
-			for _, cite := range b.Cites {
-				if g.waitsFor(b, cite) && (!p.spent || slices.Contains(b.Parents, cite)) {
-					needed[cite] = true
-				}
+			for _, cite := range g.surveyOf(p).needs {
+				needed[cite] = true
 			}
 		}
 	}

@@ -50,6 +50,7 @@ func (g *Graph) holdsNews(p *parked) bool {
 
 // ReviewNews must follow when the log has lost messages, since parked bundles may hold those.
 func (g *Graph) ReviewNews() {
+	g.forgetSurveys()
 	for _, id := range ascending(g.parked) {
 		p := g.parked[id]
 		p.news.had = 0

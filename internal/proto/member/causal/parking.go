@@ -25,6 +25,7 @@ type parked struct {
 	author       *wire.Key
 	void         bool
 	news         news
+	survey       *survey // or nil
 	ranked.Place // in its account
 }
 
