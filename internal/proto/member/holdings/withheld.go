@@ -47,18 +47,33 @@ func (h *Holdings) Delivered(b *wire.Bundle) (released bool) {
 		return false
 	}
 	h.sharedTop = max(h.sharedTop, b.ID.Height)
-	return h.Release(b.Covers)
+	if len(h.withheld) == 0 {
+		return false
+	}
+	last := -1
+	for _, id := range slices.Concat(b.Cites, b.Contents.Messages) { // far fewer than may be withheld
+		if at, found := slices.BinarySearchFunc(h.withheld, id, wire.ID.Compare); found && b.Covers(id) {
+			last = max(last, at)
+		}
+	}
+	return h.releaseThrough(last)
 }
 
 // Release ends the withholding of the last message for which published is true, and of those before it. It reports whether there is one.
 func (h *Holdings) Release(published func(wire.ID) bool) bool {
-	for i, id := range slices.Backward(h.withheld) {
-		if published(id) {
-			h.withheld, h.sharedTop = h.withheld[i+1:], max(h.sharedTop, id.Height)
-			return true
-		}
+	last := len(h.withheld) - 1
+	for last >= 0 && !published(h.withheld[last]) {
+		last--
 	}
-	return false
+	return h.releaseThrough(last)
+}
+
+// releaseThrough takes an index of withheld, or -1 for none.
+func (h *Holdings) releaseThrough(last int) (released bool) {
+	if last >= 0 {
+		h.withheld, h.sharedTop = h.withheld[last+1:], max(h.sharedTop, h.withheld[last].Height)
+	}
+	return last >= 0
 }
 
 // Top returns the greatest height in the log, but for withheld messages. Those say nothing of how far the member is behind.
