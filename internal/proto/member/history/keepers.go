@@ -97,8 +97,8 @@ const (
 	hasExpired
 )
 
-// expiryOf goes by two keepers. A phone asks them only about an ID under history that it has gone past. A keeper
-// counts itself, for an ID that is older than it remembers and that a client has disclaimed.
+// expiryOf goes by two keepers. A phone asks them only about an ID under history that it has gone past. A keeper that
+// refills goes by its two siblings. It counts itself, for an ID that is older than it remembers and that a client has disclaimed.
 func (h *History) expiryOf(id wire.ID, peers []*mesh.Peer) expiry {
 	var stances [frame.Stances]int
 	for _, p := range peers {
@@ -110,7 +110,7 @@ func (h *History) expiryOf(id wire.ID, peers []*mesh.Peer) expiry {
 	switch {
 	case h.member.Keeps():
 		byClient := slices.ContainsFunc(h.words[id], func(w word) bool { return !w.sibling })
-		if byClient && h.member.Stance(id) == frame.Unsure && 1+past >= fleet.Quorum {
+		if stances[frame.Forgot] >= fleet.Quorum || byClient && h.member.Stance(id) == frame.Unsure && 1+past >= fleet.Quorum {
 			return hasExpired
 		}
 	case !h.member.IsBygone(id):
