@@ -48,7 +48,7 @@ func (c *Channel) measurePull() {
 	pull, now := &c.freshness.pull, c.now()
 	if head, coming := c.client.News(); !coming {
 		*pull = progress.Pull{}
-	} else if pull.Measure(now, head, c.held.Satisfied); !pull.Slow(now) {
+	} else if pull.Measure(c.client.WaitsSince(now), head, c.held.Satisfied); !pull.Slow(now) {
 		c.planUpkeep(pull.DueAt().Sub(now))
 	}
 }

@@ -67,6 +67,7 @@ func TestASkipDropsWhatIsParkedOfItsBacklog(t *testing.T) {
 	for _, id := range ids[30:60] {
 		bob.TakeFromSibling(wire.Key{}, [][]byte{ann.Bundle(id).Raw})
 	}
+	bob.phone.Tick(w.now) // a paused channel may have no timer that would start their check
 	if w.run(time.Second); bob.Status().Parked == 0 {
 		t.Fatal("nothing is parked")
 	}
