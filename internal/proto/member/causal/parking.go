@@ -26,7 +26,7 @@ type parked struct {
 	void         bool
 	news         news
 	survey       *survey // or nil
-	ranked.Place // in its account
+	ranked.Place         // in its account
 }
 
 // Before puts the highest bundle first.
