@@ -18,7 +18,7 @@ import (
 
 // Preview reads a channel at its keepers, however far behind this node's log is. It works while the channel sleeps or is paused.
 //
-// It gives only kept messages, with their signatures checked, in causal order, and without repeats. In an owned channel they are marked by
+// It gives only kept messages, with their signatures checked, in causal order unless they are marked Late, and without repeats. In an owned channel they are marked by
 // all the bans and redactions that were kept before the call. Nothing enters the log, so the log still gives each message once
 // later on. Whatever the node sends afterwards follows all that was previewed.
 //

@@ -9,7 +9,7 @@ import (
 )
 
 // Preview reads a channel at its keepers, however far behind the log is, and also while the node sleeps. It gives only kept messages,
-// in causal order and without repeats. Nothing enters the log, and later sends follow all that was previewed.
+// in causal order unless they are marked Late, and without repeats. Nothing enters the log, and later sends follow all that was previewed.
 //
 // Its positions are good only here. After the code stale_position, call Latest again and drop the posts that you have.
 // Each call fails with the code no_keepers after waitMillis, or at once if the channel has no keepers that know previews.

@@ -16,8 +16,11 @@ type App struct {
 	node *mobile.Node
 	db   *Database // the app's own data: drafts, messages and positions
 
-	mutex   sync.Mutex // guards visible
+	mutex   sync.Mutex // guards visible and working
 	visible bool       // whether the app is on the screen
+	working int        // how many pushes it is fetching
+
+	sending sync.Mutex // keeps the drafts in order
 }
 
 // Open starts the app in a private directory. On a phone, listen is empty.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/mobile"
 )
 
 // listings returns the tutorial's blocks of code in a language.
@@ -81,6 +82,35 @@ func TestDraftsThatACrashLeftBehindArePostedOnce(t *testing.T) {
 	wantTexts(t, p, "sent", "unsent", "last")
 	if logged, left := must(p.channel.Latest(9)).Len(), p.db.Read().Drafts; logged != 3 || len(left) != 0 {
 		t.Errorf("the log has %d messages, and these drafts are left: %v", logged, left)
+	}
+}
+
+func TestNoDraftOvertakesOneThatHasFailed(t *testing.T) {
+	t.Parallel()
+	p := alone(t)
+	check(p.db.Update(func(tables *Tables) {
+		tables.Drafts = []Draft{{Key: "a", Channel: p.channel.ID(), Text: "first", ReplyTo: "no ID"}}
+	}))
+	if _, err := p.Send(Draft{Channel: p.channel.ID(), Text: "second"}); err == nil {
+		t.Error("the second draft was sent ahead of the first")
+	}
+	check(p.db.Update(func(tables *Tables) { tables.Drafts[0].ReplyTo = "" }))
+	check(p.RetryDrafts())
+	wantTexts(t, p, "first", "second")
+}
+
+func TestTheNodeSleepsOnlyAfterTheLastPush(t *testing.T) {
+	t.Parallel()
+	p := alone(t)
+	p.OnBackground()
+	endFirst, endSecond := p.stayAwake(), p.stayAwake()
+	check(p.channel.Wake())
+	for i, end := range []func(){endFirst, endSecond} {
+		end()
+		err := p.channel.Sync(1)
+		if asleep := err != nil && mobile.ErrorCode(err.Error()) == "asleep"; asleep != (i == 1) {
+			t.Errorf("after %d of 2 pushes the channel sleeps: %v", i+1, asleep)
+		}
 	}
 }
 

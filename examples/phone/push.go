@@ -2,7 +2,7 @@ package main
 
 import "kestrel.example/skein/mobile"
 
-// EnablePushes asks the keepers to push the messages that mention this user. Call it at each start.
+// EnablePushes asks the keepers to push the messages that mention this user. Call it whenever the user starts the app.
 func (a *App) EnablePushes(channel *mobile.Channel, endpoint string) error {
 	err := a.db.Update(func(t *Tables) {
 		if t.PushKey.Secret == "" {
@@ -36,7 +36,8 @@ func (a *App) OnPush(body []byte, notify func(id, text string)) error {
 	if err != nil {
 		return err
 	}
-	defer a.sleepUnlessVisible()
+	end := a.stayAwake()
+	defer end()
 	if err := channel.Wake(); err != nil {
 		return err
 	}

@@ -16,13 +16,25 @@ type Draft struct {
 }
 
 // Send is called when the user taps "Send". It returns the message's ID.
-func (a *App) Send(draft Draft) (string, error) {
+func (a *App) Send(draft Draft) (id string, err error) {
+	a.sending.Lock()
+	defer a.sending.Unlock()
 	draft.Key = rand.Text()
-	err := a.db.Update(func(t *Tables) { t.Drafts = append(t.Drafts, draft) })
+	err = a.db.Update(func(t *Tables) { t.Drafts = append(t.Drafts, draft) })
 	if err != nil {
 		return "", err
 	}
-	return a.submit(draft)
+	return a.submitAll(draft.Channel)
+}
+
+// submitAll submits a channel's drafts in order, and returns the last one's ID. It stops at a failure, so that none overtakes another.
+func (a *App) submitAll(channel string) (id string, err error) {
+	for _, draft := range a.db.Read().Drafts {
+		if draft.Channel == channel && err == nil {
+			id, err = a.submit(draft)
+		}
+	}
+	return id, err
 }
 
 // submit hands a stored draft to Skein, and deletes the draft once Skein has it on disk.
@@ -42,9 +54,12 @@ func (a *App) submit(draft Draft) (string, error) {
 
 // RetryDrafts sends the drafts that a crash or an error has left behind.
 func (a *App) RetryDrafts() error {
+	a.sending.Lock()
+	defer a.sending.Unlock()
 	var failures []error
-	for _, draft := range a.db.Read().Drafts {
-		_, err := a.submit(draft)
+	channels := a.node.Channels()
+	for i := range channels.Len() {
+		_, err := a.submitAll(channels.Get(i).ID())
 		failures = append(failures, err)
 	}
 	return errors.Join(failures...)

@@ -14,14 +14,23 @@ func (a *App) OnBackground() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.visible = false
-	a.node.Sleep()
+	if a.working == 0 {
+		a.node.Sleep()
+	}
 }
 
-// sleepUnlessVisible ends a piece of background work. The user may have opened the app meanwhile.
-func (a *App) sleepUnlessVisible() {
+// stayAwake begins a piece of background work, and returns what ends it. The node sleeps once the last has ended,
+// unless the user has opened the app meanwhile.
+func (a *App) stayAwake() (end func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.visible {
-		a.node.Sleep()
+	a.working++
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.working--
+		if a.working == 0 && !a.visible {
+			a.node.Sleep()
+		}
 	}
 }

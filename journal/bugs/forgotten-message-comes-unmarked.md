@@ -12,7 +12,7 @@
   `TestSnapshotReportsTheMessagesThatItHasOvertaken` expects to fail on that.
 - **A side find.** A record marks all its messages up to a height. So another author's message was marked too if a late one in the same bundle followed it (1 of 1,500 drawn seeds). All messages up to that height are now logged one by one.
 - **A tester of the fix** found three regressions within a quarter of an hour. None was released.
-  A preview sorted every page that had a late entry, and left the positions in place, so going on from the middle skipped and repeated messages. It now sorts only where an entry cites a later one.
+  A preview sorted every page that had a late entry, and left the positions in place, so going on from the middle skipped and repeated messages. [It no longer sorts.](sorted-preview-has-false-positions.md)
   A second device that the seventh release had made resumed under the original's first mark, so the original's offline messages were marked. It now derives a mark from its line.
   After a restore with the clock a day ahead, and a second with a right clock, all new messages were marked. An author now dates nothing before a resumption of its own that its log has.
   The cases are `previews/positions_hold_beside_a_forgotten_message`, `upgrade/older_second_device_is_not_late` and `restores/late_marks_outlast_a_wrong_clock`. A clock that is behind still hides the mark.

@@ -111,7 +111,6 @@ func (c *Channel) takePasses(page *preview.Reply) {
 func (c *Channel) showPage(page *preview.Reply, done func(*preview.Reply, error)) {
 	// The log would not take a message without its author's pass either.
 	page.Entries = slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return c.Judge(policy.HeaderOf(e.Message)).Unknown })
-	preview.SortCausally(page.Entries)
 	page.Mentions.IDs = slices.DeleteFunc(page.Mentions.IDs, c.store.Had)
 	noted, wait := c.seen.Note(page)
 	spared := c.spareFromSkip(page)

@@ -101,23 +101,6 @@ func TestHeadsAreCitedOnlyOnceTheyAreStored(t *testing.T) {
 	}
 }
 
-func TestHistoryThatHasFilledAHoleGoesBeforeItsAnswers(t *testing.T) {
-	entry := func(index, height uint64, late bool) store.Entry {
-		return store.Entry{Position: store.Position{Index: index}, Message: &wire.Message{ID: wire.ID{Height: height}}, Late: late}
-	}
-	page := []store.Entry{entry(1, 8, false), entry(2, 7, true), entry(3, 9, false)}
-	if SortCausally(page); page[0].Message.ID.Height != 8 {
-		t.Fatal("a late message that nothing cites has left its position")
-	}
-	page[0].Message.Deps = []wire.ID{page[1].Message.ID}
-	SortCausally(page)
-	for i, e := range page {
-		if e.Position.Index != uint64(1+i) || e.Message.ID.Height != uint64(7+i) {
-			t.Errorf("entry %d is %+v", i, e)
-		}
-	}
-}
-
 func FuzzNoRequestOrAnswerCausesAPanic(f *testing.F) {
 	keeper := holdingstest.New(f)
 	ids := extend(keeper, 5)

@@ -152,27 +152,3 @@ func ReadConfirmation(r *wire.Reader, ids []wire.ID) Confirmation {
 func appendSized(b, data []byte) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(data))), data...)
 }
-
-// answersPrecede reports whether an entry cites a later one. A late message that nothing cites, such as one that its author had forgotten, is in no such order.
-func answersPrecede(entries []store.Entry) bool {
-	for i, late := range entries {
-		if late.Late && slices.ContainsFunc(entries[:i], func(e store.Entry) bool { return slices.Contains(e.Message.Deps, late.Message.ID) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// SortCausally puts a page in causal order. A keeper's log is so already, except for the history that has filled a hole in it.
-// The positions stay in their places, so the first and the last still bound the page.
-func SortCausally(entries []store.Entry) {
-	if !answersPrecede(entries) {
-		return
-	}
-	sorted := slices.Clone(entries)
-	slices.SortStableFunc(sorted, func(a, b store.Entry) int { return cmp.Compare(a.Message.ID.Height, b.Message.ID.Height) })
-	for i, e := range sorted {
-		e.Position = entries[i].Position
-		entries[i] = e
-	}
-}
