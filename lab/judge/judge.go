@@ -218,6 +218,9 @@ func (x *Examiner) acceptRecoveries(found []recovery) {
 			m.unhit = live(outs, s.Due)
 		}
 	}
+	for _, hit := range x.history.Hits {
+		x.allowRefusals(hit)
+	}
 }
 
 func (x *Examiner) stepSeconds() int { return (x.seconds + maxSteps - 1) / maxSteps }

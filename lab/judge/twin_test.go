@@ -253,6 +253,33 @@ func (w *twin) caughtUp(hit plan.Hit, excused map[name]bool) mono.Time {
 	return mono.Never
 }
 
+// stoppedAgain returns for how long later hits stopped the phone of a hit, or cut it off, before a time.
+func (w *twin) stoppedAgain(hit plan.Hit, until mono.Time) (stopped time.Duration) {
+	kinds := []scenario.Kind{scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Offline, scenario.Partition, scenario.Wipe, scenario.Rollback}
+	for now := hit.End; now < until && until != mono.Never; now = now.Add(tick) {
+		if slices.ContainsFunc(w.history.Hits, func(later plan.Hit) bool {
+			return later.Node == hit.Node && later.At > hit.End && later.Covers(now) && slices.Contains(kinds, later.Kind)
+		}) {
+			stopped += tick
+		}
+	}
+	return stopped
+}
+
+// refusedInRecovery reports whether a send was refused within a minute of the loss of its author's disk, with none accepted after the first 5 s.
+func (w *twin) refusedInRecovery(m name) bool {
+	s := w.sends[m]
+	return s.refused && slices.ContainsFunc(w.history.Hits, func(hit plan.Hit) bool {
+		for other, o := range w.sends {
+			if other.channel == m.channel && o.author == s.author && o.returned && hit.End.Add(5*time.Second) < o.due && o.due <= s.due {
+				return false
+			}
+		}
+		lostDisk := hit.Kind == scenario.Wipe || hit.Kind == scenario.Rollback
+		return lostDisk && hit.Node == s.author && hit.End <= s.due && s.due.Sub(hit.End) <= time.Minute
+	})
+}
+
 func (w *twin) drained(hit plan.Hit, excused map[name]bool) mono.Time {
 	done := hit.End
 	if done == mono.Never {
@@ -298,7 +325,7 @@ func (w *twin) compare(t *testing.T, r *report.Report) {
 		back[hit] = w.caughtUp(hit, excused)
 		remains := w.history.Remains(hit.Node)
 		if w.inReach(hit.Node, hit.Node, hit.End) && (remains || back[hit] != mono.Never) {
-			catchUps[hit.Fault].add(hit.End, back[hit], time.Second)
+			catchUps[hit.Fault].add(hit.End.Add(w.stoppedAgain(hit, back[hit])), back[hit], time.Second)
 		}
 		if drained := w.drained(hit, excused); remains || drained != mono.Never {
 			drains[hit.Fault].add(hit.End, drained, time.Second)
@@ -319,7 +346,7 @@ func (w *twin) compareWaits(t *testing.T, r *report.Report, live func(phone int,
 	waits, confirms, pairs := make([]samples, len(r.Channels)), make([]samples, len(r.Channels)), make([]int, len(r.Channels))
 	for m, s := range w.sends {
 		c := w.plan.Channels[m.channel]
-		if pairs[c.Table] += len(c.Members) - 1; !live(s.author, s.due) {
+		if pairs[c.Table] += len(c.Members) - 1; !live(s.author, s.due) || w.refusedInRecovery(m) {
 			continue
 		}
 		confirms[c.Table].add(s.due, s.confirmed, time.Millisecond)
