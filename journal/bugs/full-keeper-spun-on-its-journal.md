@@ -21,3 +21,4 @@ A scrub in place now syncs the folder first. `TestAScrubInPlaceFailsUntilTheZone
 That version let only a commit's first scrub try to empty the journal, and always swept all folders. `TestLeaveOnAFullDiskEitherDeletesOrChangesNothing` then failed in some runs.
 A leave scrubs twice in one commit, and the second try succeeds because the channel's notes have been removed meanwhile. Reading on showed that a folder with nothing in the journal now needed writes too, which a volume that copies on write refuses.
 A scrub is now skipped only if the last pass has left nothing of that folder's, and a pass writes only if the folder has something there. `TestAScrubWorksOnADiskThatTakesNoWrites` fails on the first version in both ways.
+With that version the case took 10 s, for 0.3 cores (real, one run).
