@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/member/progress"
 )
 
 // While the fleet is down, a phone carries a busy channel. The seats return far behind that stream. A bundle that one packed then
@@ -13,9 +14,20 @@ import (
 // longestRejoin bounds the wait of the deposits, since an overloaded seat may never catch up, and neighbours may lie about their tops.
 const longestRejoin = 20 * time.Second
 
-// rejoins reports whether a seat is catching up with a stream that no seat carries, and so is to pack nothing yet.
+// trailsPhones reports whether a seat is catching up with a stream that a phone carries. One that has been packing all along has
+// the stream itself, and what it lacks is a branch, such as an outbox. What it has packed just after its start does not count.
+func (c *Channel) trailsPhones(now mono.Time) bool {
+	if c.hosted == nil {
+		return false
+	}
+	phoneCarries := c.election.Roster().Staffed() && c.election.Working(now) && c.seatOf(c.carrier) < 0
+	packs := c.chain.At > max(c.expectsUntil, now.Add(-progress.Stubborn))
+	return phoneCarries && !packs && c.phase() != phaseLive
+}
+
+// rejoins reports whether the seat is to pack nothing yet for that reason.
 func (c *Channel) rejoins(now mono.Time) bool {
-	if c.phase() == phaseLive || c.seatOf(c.carrier) >= 0 || !c.linksToPhones() {
+	if !c.trailsPhones(now) {
 		c.rejoinedAt = 0
 		return false
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/net/session"
+	"kestrel.example/skein/internal/proto/engine"
 )
 
 func (w *world) killFleet() {
@@ -51,5 +52,67 @@ func TestMembersKeepTheMeshUntilAFleetThatHasReturnedDelivers(t *testing.T) {
 		if wait := w.stream(2*time.Second, members, nil); wait > time.Second || w.now > end {
 			t.Fatalf("once the feed works, a message takes %v, or some members stay in the mesh", wait)
 		}
+	}
+}
+
+// A sleeper wakes as the fleet returns, and deposits messages that cite the seats' old heads.
+func TestSeatsThatReturnPackNothingFarUnderTheStream(t *testing.T) {
+	t.Parallel()
+	w, seats, members := busyCrowd(t)
+	sleeper, members := members[0], members[1:]
+	sleeper.phone.Sleep(w.now)
+	w.killFleet()
+	w.stream(10*time.Second, members, nil)
+	w.drop(func(p packet) bool { // the seats hear of the stream, and get none of its history
+		from, to := w.isKeeper(p)
+		return to && !from && p.from != sleeper.phone.addr && len(p.data) > 400
+	})
+	w.restartFleet()
+	w.stream(time.Second, members, nil)
+	packed, top := 0, members[0].send("top").Height
+	for _, seat := range seats {
+		seat.onEvent = func(e engine.Event) {
+			if e.Kind == engine.Published && !e.Bundle.Solo() && e.ID.Height < top {
+				packed++
+			}
+		}
+	}
+	sleeper.phone.Wake(w.now)
+	if w.stream(3*time.Second, members, func() { sleeper.send("late") }); packed > 0 {
+		t.Errorf("the seats have packed %d bundles under the stream", packed)
+	}
+	w.hold = nil
+	w.stream(3*time.Second, members, nil)
+	w.reaches(time.Second, sleeper.keep("last"), members...)
+}
+
+// Authors return with long outboxes, and tell the seats how high those reach. Their uplinks pass none of it.
+func TestSeatsThatLackOnlyAnOutboxGoOnPacking(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	members := []member{w.attached(1), w.invited(1), w.invited(1), w.invited(1), w.invited(1), w.invited(1)}
+	for _, m := range members {
+		m.phone.Sleep(w.now)
+	}
+	authors, members := members[:3], members[3:]
+	for _, author := range authors {
+		for range 1000 {
+			author.send("offline")
+		}
+	}
+	w.run(5 * time.Second)
+	for _, m := range members {
+		m.phone.Wake(w.now)
+	}
+	w.stream(2*time.Second, members, nil)
+	w.drop(func(p packet) bool {
+		return len(p.data) > 300 && slices.ContainsFunc(authors, func(m member) bool { return m.phone.addr == p.from })
+	})
+	for _, author := range authors {
+		author.phone.Wake(w.now)
+		author.Stay(w.now)
+	}
+	if wait := w.stream(5*time.Second, members, nil); wait > time.Second {
+		t.Errorf("a message takes %v", wait)
 	}
 }
