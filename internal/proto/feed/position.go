@@ -16,12 +16,14 @@ const (
 	// When a second seat has covered for the packer, holders have the two chains in different orders. So a follower that changes
 	// its holder moves its position back by shortRewind, and spares itself the gap.
 	shortRewind = 64
+	// Landmarks say nothing at a holder that lacks them. So each repair that follows another lists listGrowth times as many records.
+	listGrowth = 4
 	// maxOwn is how many of its own messages a reader looks past for those.
 	maxOwn = 512
 )
 
-// position returns a request that says where the member's log stood so many records ago, and skips those records.
-func (r *Reader) position(back int) Request {
+// position returns a request that says where the member's log stood so many records ago. It skips those records, and the listed ones before.
+func (r *Reader) position(back, listed int) Request {
 	m := r.config.Member
 	q := Request{Top: m.Top(), Floor: m.FetchFrom()}
 	passed, lowest := 0, q.Top+1
@@ -35,7 +37,7 @@ func (r *Reader) position(back int) Request {
 		} else {
 			q.Skip = append(q.Skip, ShortHash(id))
 		}
-		if passed == 2*lookBack || len(q.Skip) == maxOwn {
+		if passed == listed || len(q.Skip) == maxOwn {
 			break
 		}
 	}

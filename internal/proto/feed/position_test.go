@@ -27,7 +27,7 @@ func (m lastHeights) Latest(yield func(wire.ID) bool) {
 func TestAPositionMovesBackNoFurtherThanTheLogReaches(t *testing.T) {
 	for _, lowest := range []uint64{1, 100_000} {
 		r := NewReader(Config{Member: lastHeights{lowest: lowest, top: lowest + 9}})
-		if q := r.position(shortRewind); q.Top != lowest-1 || len(q.Skip) != 10 {
+		if q := r.position(shortRewind, 2*lookBack); q.Top != lowest-1 || len(q.Skip) != 10 {
 			t.Errorf("with a log from height %d, the read begins above %d and skips %d records", lowest, q.Top, len(q.Skip))
 		}
 	}
