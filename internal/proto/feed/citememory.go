@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A server remembers up to maxRemembered records and cites in all, which take a few megabytes. It forgets them once it has
+	// A server remembers up to maxRemembered records and cites in all, which take about 10 MB. It forgets them once it has
 	// had no repair for rememberFor.
 	maxRemembered, rememberFor = 1 << 18, 30 * time.Second
 	// Work is counted in bytes parsed. A look-up in the index counts as lookUpWork, and a record that is remembered as recallWork.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,40 +14,63 @@ const (
 	// lookBack is how many records before the reader's latest bundle a read may begin, since the reader may have logged
 	// its recent bundles in another order than the server. The reader lists twice as many of its own records to be skipped.
 	lookBack = 16
-	// When a second seat has covered for the packer, holders have the two chains in different orders. So a follower that changes
-	// its holder moves its position back by shortRewind, and spares itself the gap.
-	shortRewind = 64
-	// Landmarks say nothing at a holder that lacks them. So each repair that follows another lists listGrowth times as many records.
-	listGrowth = 4
-	// maxOwn is how many of its own messages a reader looks past for those.
-	maxOwn = 512
+	// maxListed bounds those, and how many of its own messages a reader looks past.
+	maxListed = 512
 )
 
-// position returns a request that says where the member's log stood so many records ago. It skips those records, and the listed ones before.
-func (r *Reader) position(back, listed int) Request {
+// Landmarks say nothing at a holder that lacks them. So each repair that follows another lists more records to be skipped.
+var listings = [...]int{2 * lookBack, 8 * lookBack, maxListed}
+
+// positionFor returns the position for a read. A gap under the top of the log shows that the last read began too late. The request
+// then has landmarks, from which the holder finds all that was passed. So has that of a follower which changes its holder, since
+// the two may have logged in different orders.
+func (r *Reader) positionFor(d *read, gaps []wire.ID) Request {
+	h, m := d.holder, r.config.Member
+	at := slices.IndexFunc(gaps, func(id wire.ID) bool { return id.Height >= m.FetchFrom() })
+	if d.repairs = at >= 0 && gaps[at].Height <= m.Top(); !d.repairs {
+		r.repairsInARow = 0
+	}
+	q := r.position(listings[min(r.repairsInARow, len(listings)-1)])
+	if h.mirror && r.config.Positions != nil {
+		h.after = cmp.Or(r.config.Positions.Load(AnyMirror), h.after)
+	}
+	if m.Holds(h.after) {
+		q.After = h.after
+	}
+	switch {
+	case d.repairs:
+		q.Landmarks = r.landmarks(gaps[at].Height)
+	case r.Switched || h.mirror && r.last != nil && r.last != h:
+		q.Landmarks = r.landmarks(q.Top)
+	}
+	return q
+}
+
+// landmarks returns bundles that show what the member has, above all near a height.
+func (r *Reader) landmarks(height uint64) []wire.ID {
+	ids := ascending(slices.Concat(Landmarks(r.config.Member, height), r.config.Member.Heads()))
+	return ids[:min(len(ids), maxLandmarks)]
+}
+
+// position returns a request that says where the member's log stands. It lists so many records before the recent ones, to be skipped.
+func (r *Reader) position(listed int) Request {
 	m := r.config.Member
 	q := Request{Top: m.Top(), Floor: m.FetchFrom()}
-	passed, lowest := 0, q.Top+1
+	passed := 0
 	for id := range m.Latest {
-		lowest = min(lowest, id.Height)
 		if len(q.Recent) == recentBundles {
 			passed++
 		}
-		if passed == 0 && len(q.Skip) >= back && !r.wrote(id) {
+		if passed == 0 && !r.wrote(id) {
 			q.Recent = append(q.Recent, id)
 		} else {
 			q.Skip = append(q.Skip, ShortHash(id))
 		}
-		if passed == listed || len(q.Skip) == maxOwn {
+		if passed == listed || len(q.Skip) == maxListed {
 			break
 		}
 	}
-	if back == 0 {
-		q.Recent = append(q.Recent, r.highestHeads()...)
-	} else if len(q.Skip) <= back && len(q.Recent) == 0 { // the whole log is skipped, but it may be only the end of a long history
-		q.Top = lowest - 1
-	}
-	q.Recent = ascending(q.Recent)
+	q.Recent = ascending(append(q.Recent, r.highest()...))
 	for _, id := range m.Parked(0, math.MaxUint64) {
 		if len(q.Skip) < maxSkipped && !m.Incomplete(id) {
 			q.Skip = append(q.Skip, ShortHash(id))
@@ -58,16 +82,16 @@ func (r *Reader) position(back, listed int) Request {
 	return q
 }
 
-// highestHeads leaves out the member's own messages. The last records may be old history that has filled a gap, but these are never old.
-func (r *Reader) highestHeads() []wire.ID {
-	heads := r.config.Member.Heads()
-	return slices.DeleteFunc(slices.Clone(heads[max(0, len(heads)-recentBundles):]), r.wrote)
-}
-
-// readsPacked reports whether the last record of the log is a packed bundle.
-func (r *Reader) readsPacked() bool {
-	b := r.config.Member.Bundle(r.latest())
-	return b != nil && !b.Solo()
+// highest returns the member's highest heads, but none of its own messages. If the highest is one, it adds bundles from just
+// under that. The last records may be old history that has filled a gap, but these are never old.
+func (r *Reader) highest() []wire.ID {
+	m := r.config.Member
+	heads := m.Heads()
+	ids := slices.Clone(heads[max(0, len(heads)-recentBundles):])
+	if top := topID(heads); top.Height > recentBundles && r.wrote(top) {
+		ids = append(ids, m.List(wire.ID{Height: top.Height - recentBundles}, top.Height, make([]wire.ID, 0, recentBundles))...)
+	}
+	return slices.DeleteFunc(ids, r.wrote)
 }
 
 // wrote reports whether id holds only messages of this node's key. Where a keeper has logged that says nothing of what else the member has.

@@ -22,6 +22,8 @@ type read struct {
 	// top is that of its request, and low holds the wanted IDs under the floor if it has asked for their ancestors.
 	top uint64
 	low []wire.ID
+	// repairs is true if it was opened for a gap under the log's top.
+	repairs bool
 	// once is that of its request.
 	once bool
 
@@ -59,6 +61,9 @@ func (d *read) leads() bool { return d.slice == nil || d.slice == d.reader.slice
 func (d *read) Write(now mono.Time, p []byte) {
 	r := d.reader
 	d.heardAt, d.holder.heardAt, d.atEnd, r.failed = now, now, false, false
+	if d.repairs && !d.flows {
+		r.repairsInARow++
+	}
 	d.flows, d.holder.turnedAway = true, 0
 	r.config.Intake.total, r.config.Intake.heardAt = r.config.Intake.total+len(p), now
 	r.config.Intake.arrived.Add(now, rateMemory, float64(len(p)))
