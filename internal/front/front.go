@@ -95,7 +95,7 @@ func newFront(g *Group, port udp.Port) *front {
 }
 
 func (f *front) readPackets() {
-	var turns yielder
+	turns := yielder{turn: frontTurn}
 	for failing := false; ; {
 		datagrams, waited, err := f.port.ReadBatch()
 		switch {
@@ -127,7 +127,7 @@ func (f *front) serve(datagrams []udp.Datagram, waited time.Duration) {
 func (f *front) lag() time.Duration { return time.Duration(f.waited.Load()) }
 
 func (f *front) awaitMail() {
-	var turns yielder
+	turns := yielder{turn: frontTurn}
 	for {
 		select {
 		case <-f.group.stopping:

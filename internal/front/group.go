@@ -140,20 +140,21 @@ func (g *Group) Release() {
 // shakeHands runs full handshakes. They have goroutines of their own, so that neither a resumed wake nor the check of a
 // message's signature waits in line behind them.
 func (g *Group) shakeHands() {
+	turns := yielder{turn: handshakeTurn}
 	for {
 		select {
 		case <-g.stopping:
 			return
 		case handshake := <-g.handshakes:
 			handshake()
-			runtime.Gosched() // or it would keep its core for 10 ms
+			turns.yield()
 		}
 	}
 }
 
 func (g *Group) feedEngine() {
 	var work Work
-	turns := yielder{ofEngine: true}
+	turns := yielder{turn: engineTurn}
 	for {
 		select {
 		case <-g.stopping:
