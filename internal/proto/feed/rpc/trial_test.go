@@ -101,7 +101,7 @@ func TestHelpersThinUplinksDoNotPassForTheReadersLine(t *testing.T) {
 
 // stream has the holders log so many bytes a second for some time. It returns the most messages that the phone has lacked in the second half.
 func (w *world) stream(holders []*node, rate int, length time.Duration, phone *node) (lacked int) {
-	const every = 20 * time.Millisecond
+	const every = 50 * time.Millisecond
 	for began := w.now; w.now.Sub(began) < length; w.run(every, nil) {
 		give(w.keepers[0].chain(1, rate/int(time.Second/every)), holders...)
 		for _, h := range holders[fleet.Seats:] {
@@ -133,7 +133,7 @@ func TestAReaderLeavesAHelperThatCannotKeepUpWithTheStream(t *testing.T) {
 	bob := w.phone()
 	bob.look()
 	w.within(30, "the last slice", bob.client.reader.Secondhand)
-	if lacked := w.stream(slices.Concat(w.keepers, helpers), 400_000, 10*time.Second, bob); lacked > 50 {
+	if lacked := w.stream(slices.Concat(w.keepers, helpers), 400_000, 10*time.Second, bob); lacked > 20 {
 		t.Errorf("Bob has lacked %d messages, which is over a second's", lacked)
 	}
 }
