@@ -15,6 +15,8 @@ import (
 const (
 	// rosterPause is the first pause before asking again, when a roster has not led to an anchor.
 	rosterPause = time.Second
+	// A member that rushes takes up to rushRosters, rushPause apart.
+	rushRosters, rushPause = 4, 2 * helloEvery
 	// relayAfter is the rosters that must fail before a link is opened through the introducer.
 	relayAfter = 2
 	// firstLinks is how many members of a roster are dialled. Two make the channel an expander even
@@ -80,6 +82,12 @@ func (g *Group) linksLeft() int {
 // stranded reports whether the group is missing a conversation, because none of its precarious links answers. It then dials
 // a roster's members through the relay at once: those that it could reach directly may be the ones that have crashed.
 func (g *Group) stranded() bool { return g.linksLeft() == 0 && g.find(g.precarious) != nil }
+
+// rushes reports whether the group has yet to find its first link for a stream that keepers have brought until now. It then dials
+// all of a roster, whose best members may be those very keepers.
+func (g *Group) rushes() bool {
+	return g.wishes.Kept && g.demand >= Leaf && g.links() == 0 && g.rendezvous.rosters < rushRosters
+}
 
 // fewest returns how many links the group gets from rosters.
 func (g *Group) fewest() int { return max(firstLinks, g.needed) }
@@ -182,6 +190,9 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 	case anchor == nil || anchor.Relayed || !anchor.Public && len(seniors) > 0 && seniors[0].Reach == link.Public:
 		count = max(count, 1)
 	}
+	if g.rushes() {
+		count, short = len(seniors), len(seniors)+len(others)
+	}
 	pending := len(g.pending)
 	if r.rosters == 0 && g.settled(now) && pending > 0 { // it is dialling those that it remembers
 		count, short = min(count, 1), short-pending
@@ -190,6 +201,9 @@ func (g *Group) receiveRoster(now mono.Time, v *visit, answer *introducer.Answer
 		g.dialSome(now, v, others, short, r.starved || g.find(func(p *Peer) bool { return !p.Relayed && !p.shunned }) == nil)
 	}
 	r.askAt = now.Add(g.node.about(backoff.Doubled(rosterPause, r.rosters/retriesPerDoubling, maxPause)))
+	if g.rushes() {
+		r.askAt = now.Add(g.node.atPace(rushPause))
+	}
 	r.rosters++
 	if r.asks--; g.settled(now) && short <= 0 {
 		r.asks = 0 // another roster would offer no better anchor

@@ -135,6 +135,8 @@ type Endpoint struct {
 	unsent int
 	// trip is the round trip that a caller last had, which is the best guess for a new one.
 	trip time.Duration
+	// heardAt is when a server last sent it a packet.
+	heardAt mono.Time
 	// busyUntil is until when it takes its servers for busy.
 	busyUntil mono.Time
 	// stall is what SetStall was last told.
@@ -203,7 +205,11 @@ func (e *Endpoint) plan(t *timer, due mono.Time) {
 // Receive handles a packet that the endpoint Owns, and may overwrite it.
 func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 	e.admission.packets++
-	switch session := id(packet[1:]); packet[0] {
+	session := id(packet[1:])
+	if e.dialled[session] != nil {
+		e.heardAt = now
+	}
+	switch packet[0] {
 	case kindHello, kindResume:
 		if e.Handler != nil && e.expects(now, from) {
 			e.receiveHello(now, from, packet, nil)
@@ -237,6 +243,15 @@ func (e *Endpoint) Receive(now mono.Time, from netip.AddrPort, packet []byte) {
 			e.discardPacket(packet)
 		}
 	}
+}
+
+// Silence returns for how long no server has sent a packet, less what the node's own lag or its tunnel can explain.
+// It is 0 while the servers count as busy.
+func (e *Endpoint) Silence(now mono.Time) time.Duration {
+	if now < e.busyUntil {
+		return 0
+	}
+	return max(0, now.Sub(e.heardAt)-lagSlack*e.lag()-2*e.stall)
 }
 
 // Deadline returns when Flush is next due, if no input comes first.

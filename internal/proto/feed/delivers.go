@@ -14,3 +14,9 @@ func (r *Reader) Delivers(now mono.Time) bool {
 	d := r.read
 	return d != nil && d.ended && r.beats && now.Sub(d.openedAt) >= provingTime && now.Sub(d.atEndAt) < missedBeats && r.Lag(now) < CatchUpLag
 }
+
+// Silenced reports whether a stream that beats has missed its deadline. The next Tick ends it.
+func (r *Reader) Silenced(now mono.Time) bool {
+	d := r.read
+	return d != nil && d.ended && r.beats && d.holder.mirror && now >= r.overdueAt(now, d)
+}

@@ -86,6 +86,43 @@ func TestSeatsThatReturnPackNothingFarUnderTheStream(t *testing.T) {
 	w.reaches(time.Second, sleeper.keep("last"), members...)
 }
 
+func TestFollowersHaveANewCarrierSoonAfterTheFleetDies(t *testing.T) {
+	t.Parallel()
+	w, _, members := busyCrowd(t)
+	w.killFleet()
+	if wait := w.stream(4*time.Second, members, nil); wait > 1300*time.Millisecond {
+		t.Errorf("a message takes %v", wait)
+	}
+}
+
+func TestAFollowerWhoseOwnLineWasDownGoesBackToTheFeed(t *testing.T) {
+	t.Parallel()
+	w, _, members := busyCrowd(t)
+	reader := members[0]
+	reader.phone.cutOff = true
+	w.stream(time.Second, members[1:], nil)
+	reader.phone.cutOff = false
+	if w.stream(2500*time.Millisecond, members, nil); slices.ContainsFunc(members, member.linked) {
+		t.Error("some members have links")
+	}
+}
+
+// The fleet's uplinks are so full that only short packets get through, and no bundle.
+func TestFollowersDoNotTakeAFleetThatIsJammedForDead(t *testing.T) {
+	t.Parallel()
+	w, _, members := busyCrowd(t)
+	w.drop(func(p packet) bool {
+		from, to := w.isKeeper(p)
+		return from && !to && len(p.data) > 300
+	})
+	w.stream(2*time.Second, members, func() {
+		members[0].send(strings.Repeat("x", 2000))
+		if slices.ContainsFunc(members, member.linked) {
+			t.Fatal("a member has linked")
+		}
+	})
+}
+
 // Authors return with long outboxes, and tell the seats how high those reach. Their uplinks pass none of it.
 func TestSeatsThatLackOnlyAnOutboxGoOnPacking(t *testing.T) {
 	t.Parallel()

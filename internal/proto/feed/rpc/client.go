@@ -10,6 +10,7 @@
 // Most files have both ends of one kind of call. Read calls.go, client.go, handler.go and poll.go first.
 //
 //   - Catching up: look, watch, reading, gate, fetch, names, refill, verify, contact, unserved.
+//   - Between the feed and the mesh: alarm, handoff, needs.
 //   - Storing messages: deposit, receipt, give, holes, uploads, parts, halves, forward.
 //   - Passing on what a keeper cannot store: loans, loancall, loanqueues, borrow, lend.
 //   - Attaching, joining and subscribing: quorumcall, attach, joinprobe, start, subscribe, report, announcer, told.
@@ -100,6 +101,7 @@ type Sessions interface {
 	Queued(now mono.Time, server session.Server) bool
 	Connected(server session.Server) bool
 	Trip() time.Duration
+	Silence(now mono.Time) time.Duration
 	Yield(rate float64)
 	Line(now mono.Time) transfer.ReaderStats
 }
@@ -138,11 +140,13 @@ type channelCaller struct {
 	list    *fleet.List
 	keepers [fleet.Seats]fleet.Keeper
 	due     mono.Time
+	// hushed is true while all keepers count as failing, though their sessions have yet to time out.
+	hushed bool
 }
 
 func newChannelCaller(config Config, list *fleet.List) channelCaller {
 	channel := config.channelID()
-	return channelCaller{config, channel, list, list.Seats(channel), mono.Never}
+	return channelCaller{Config: config, channel: channel, list: list, keepers: list.Seats(channel), due: mono.Never}
 }
 
 // Deadline returns when Tick is next due.
@@ -151,7 +155,7 @@ func (g *channelCaller) Deadline() mono.Time { return g.due }
 func (g *channelCaller) tickBy(at mono.Time) { g.due = min(g.due, at) }
 
 func (g *channelCaller) failing(seat int) bool {
-	return g.Sessions.Failing(session.Server(g.keepers[seat]))
+	return g.hushed || g.Sessions.Failing(session.Server(g.keepers[seat]))
 }
 
 func (g *channelCaller) queued(now mono.Time, seat int) bool {
@@ -203,6 +207,7 @@ type Client struct {
 	reading
 	guiding
 	handingOff
+	alarming
 	doubting
 	refilling
 	needing
@@ -263,6 +268,7 @@ func (v *Client) hangUp(now mono.Time) {
 	v.restartLooks(now)
 	v.stopReading()
 	v.stopGuiding()
+	v.stopAlarm()
 	v.stopDoubting()
 	v.stopRefilling()
 	v.stopNeeding()
@@ -299,6 +305,7 @@ func (v *Client) Changed(now mono.Time) {
 func (v *Client) Tick(now mono.Time) {
 	if v.due = mono.Never; v.awake {
 		v.othersServed = v.Gate.served(now)
+		v.tickAlarm(now)
 		v.tickRecords(now)
 		v.tickLooks(now)
 		v.noteReplies(now)
@@ -338,7 +345,11 @@ func (v *Client) Stuck() bool { return v.lookStuck() || v.depositStuck() }
 
 // lookStuck is false while a backlog or an upload is under way. That may fill the line, so that other packets are lost, and links would starve it.
 func (v *Client) lookStuck() bool {
-	return len(v.rounds) > 0 && v.stuck(&v.rounds[0].poll) && (!v.lineIsBusy || v.rounds[0].refusal() != 0 || !v.rounds[0].recent && !v.Pulling())
+	if len(v.rounds) == 0 {
+		return false
+	}
+	r := v.rounds[0]
+	return v.hushed || v.stuck(&r.poll) && (!v.lineIsBusy || r.refusal() != 0 || !r.recent && !v.Pulling())
 }
 
 func (v *Client) depositStuck() bool { return v.deposit != nil && v.stuck(&v.deposit.poll) }

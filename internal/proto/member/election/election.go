@@ -96,6 +96,8 @@ type Election struct {
 	// Until pollUntil, the member stands if two neighbours say that the stream has stalled. Witness is the first, or nil.
 	pollUntil mono.Time
 	witness   *mesh.Peer
+	// orphanedAt, unless 0, is since when no seat has answered the member.
+	orphanedAt mono.Time
 	// volunteerAt is when a server may next dial the carrier.
 	volunteerAt mono.Time
 

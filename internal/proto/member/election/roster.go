@@ -24,6 +24,8 @@ func (e *Election) displaces(now mono.Time, r *frame.Roster) bool {
 	switch {
 	case r.Issuer == current.Carrier || r.Carrier == current.Issuer && !greater:
 		return greater
+	case e.orphaned(now):
+		return greater
 	case r.Carrier == current.Carrier:
 		return greater && ours == 0
 	case r.Term == current.Term && r.Since == r.Term && current.Since == r.Term && !settled:
@@ -165,7 +167,7 @@ func (e *Election) stand(now mono.Time) {
 	switch e.standAt = mono.Never; {
 	case e.hasty:
 		e.poll(now)
-	case e.roster.Staffed() && e.flows(now, e.roster.Carrier) || e.CutOff(now) || len(e.Member.Peers()) == 0:
+	case e.roster.Staffed() && e.flows(now, e.roster.Carrier) && !e.orphaned(now) || e.CutOff(now) || len(e.Member.Peers()) == 0:
 	default:
 		e.nominate(now)
 	}

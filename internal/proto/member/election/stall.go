@@ -38,7 +38,7 @@ func (e *Election) Answered() {
 
 // stalled reports whether the stream has stopped, and no standby's bundles come in its place.
 func (e *Election) stalled(now mono.Time) bool {
-	return e.stallAt() <= now && now.Sub(e.traffic.arrivedAt) > e.Trip()
+	return e.orphaned(now) || e.stallAt() <= now && now.Sub(e.traffic.arrivedAt) > e.Trip()
 }
 
 // poll ends a countdown that began with a stall. An outage of the member's own looks the same, so it asks its neighbours.
@@ -47,14 +47,21 @@ func (e *Election) poll(now mono.Time) {
 	switch due := min(e.stallAt(), now.Add(e.pause())).Add(-e.Trip() / 4); {
 	case due <= now:
 		e.pollUntil, e.witness = now.Add(2*e.Trip()), nil
-		e.pick(2*fanout, func(l *link) bool { return !l.peer.Doubted }, func(p *mesh.Peer) { e.tell(now, e.notices.links.At(p), true, false) })
+		e.askOfStall(now)
 	case due < e.countedFrom.Add(e.pause()/2):
 		e.standAt = due
 	}
 }
 
+func (e *Election) askOfStall(now mono.Time) {
+	e.pick(2*fanout, func(l *link) bool { return !l.peer.Doubted }, func(p *mesh.Peer) { e.tell(now, e.notices.links.At(p), true, false) })
+}
+
 // hearOfStall takes a neighbour's word on whether the stream has stalled.
 func (e *Election) hearOfStall(now mono.Time, from *mesh.Peer, stalled bool) {
+	if stalled {
+		e.standAsOrphan(now)
+	}
 	switch {
 	case now >= e.pollUntil || !stalled || !e.stalled(now):
 	case e.witness == nil:
@@ -67,5 +74,9 @@ func (e *Election) hearOfStall(now mono.Time, from *mesh.Peer, stalled bool) {
 
 // haste returns that of a roster issued now. It falls from when the stream has stopped.
 func (e *Election) haste(now mono.Time) uint8 {
-	return uint8(max(0, math.MaxUint8-now.Sub(e.traffic.streamOf(e.roster.Carrier).lastAt)/hasteStep))
+	stoppedAt := e.traffic.streamOf(e.roster.Carrier).lastAt
+	if e.orphaned(now) {
+		stoppedAt = e.orphanedAt
+	}
+	return uint8(max(0, math.MaxUint8-now.Sub(stoppedAt)/hasteStep))
 }

@@ -65,7 +65,7 @@ func beats(cost, other time.Duration) bool { return float64(cost) < margin*float
 // would never catch up in it.
 func (e *Election) fit(p *mesh.Peer) bool {
 	l := e.notices.links.At(p)
-	return p.Public && !p.Relayed && !p.Doubted && l.known && !l.declines && !e.Member.Outrun(p)
+	return p.Public && !p.Relayed && !p.Doubted && l.known && !l.declines && !e.Member.Outrun(p) && !e.lostSeat(p.Key)
 }
 
 // candidate returns the best neighbour that could carry and is neither in taken nor in the roster, or nil.

@@ -44,6 +44,22 @@ func TestAuthorIsReturningUntilWhatItWroteWhileBehindIsPublished(t *testing.T) {
 	}
 }
 
+func TestAFollowerWhoseKeepersFailIsNotReturning(t *testing.T) {
+	for _, follows := range []bool{false, true} {
+		a := newAuthor()
+		crew := a.view.Crew
+		a.view.Crew, a.view.Held, a.view.Follows = nil, true, follows
+		a.write(10)
+		a.run(time.Second)
+		a.view.Crew, a.view.Held = crew, false
+		a.Tick(a.now, &a.view)
+		r := wire.NewReader(a.out.Take()[0].Data[1:])
+		if returning := frame.ReadHand(&r).Returning; returning == follows {
+			t.Errorf("it follows: %v, and is returning: %v", follows, returning)
+		}
+	}
+}
+
 func TestAuthorPublishesAllItselfWhileLargeMessagesAreFrequent(t *testing.T) {
 	for apart, wantsCrew := range map[time.Duration]bool{trip: false, 10 * trip: true} {
 		a := newAuthor()

@@ -37,6 +37,8 @@ type View struct {
 	Writers, Members int
 	// Held says that nothing should be published alone now, since nobody would get it.
 	Held bool
+	// Follows says that the member follows its keepers. It is then Held, though its messages are as fresh as any.
+	Follows bool
 	// Patient says that a crew which fails is probably overloaded, and that publishing alone would add to that.
 	Patient bool
 	// Jammed says that this member or the carrier reads its packets late, so that further copies would only wait longer.
@@ -161,7 +163,7 @@ func (q *Queue) Tick(now mono.Time, v *View) (fx Effects) {
 	q.Committed(now)
 	q.noteHeld(now, v.Held)
 	q.patient = v.Patient
-	away := v.Far || v.Held && now.Sub(q.heldAt) >= leastPatience
+	away := v.Far || v.Held && !v.Follows && now.Sub(q.heldAt) >= leastPatience
 	for i := len(q.entries) - 1; i >= 0 && away && !q.entries[i].overdue; i-- {
 		q.entries[i].overdue = true
 	}
