@@ -21,8 +21,8 @@ import (
 const (
 	// A keeper sends up to budgetShare of its uplink. Its sessions get at least leastSessionsShare of that, whatever its links have taken over about linksMemory.
 	budgetShare, leastSessionsShare, linksMemory = 0.85, 0.375, 500 * time.Millisecond
-	// It seeds a stream into the mesh with up to seedsShare of its budget.
-	seedsShare = 0.25
+	// It seeds and relays a stream in the mesh with up to streamShare of its budget.
+	streamShare = 0.25
 	// A keeper is late while its packets wait for over longWait.
 	longWait = 40 * time.Millisecond
 	// From swampedWait it begins no long read for swampedFor, so that looks and deposits get through.
@@ -93,8 +93,8 @@ func (a *Allowance) Seeds(now mono.Time) int {
 	return max(fewSeeds, int(cmp.Or(a.Mbit, 1000)/mbitPerSeed))
 }
 
-// SeedRate returns how many bytes a second it may spend on that, whatever the stream's rate. The rest is for its mirrors, siblings and readers.
-func (a *Allowance) SeedRate() float64 { return seedsShare * a.Budget() }
+// StreamRate returns how many bytes a second it may spend on a stream in the mesh, whatever the stream's rate. The rest is for its mirrors, siblings and readers.
+func (a *Allowance) StreamRate() float64 { return streamShare * a.Budget() }
 
 // traits says, in an offer, what kind of helper a member is.
 type traits byte

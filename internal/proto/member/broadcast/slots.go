@@ -224,11 +224,16 @@ func room(uplink pace.Uplink) float64 {
 	return usable * rate * uplink.Share / uplink.Rate
 }
 
+// bounded returns how much of so many bytes a second the member may spend on the stream.
+func (s *Spreader) bounded(rate float64) float64 {
+	return min(rate, cmp.Or(s.setting.StreamRate, rate))
+}
+
 // budget returns how many slots the uplink carries at the stream's present rate: for children that can reach
 // few others, and for any.
 func (s *Spreader) budget(now mono.Time) (scarce, ordinary int) {
 	uplink, rate := s.out.Uplink(), max(1, s.slotRate(now))
-	free := (room(uplink) - s.stream.seeded.Rate(now, streamMemory)) / rate
+	free := (s.bounded(room(uplink)) - s.stream.seeded.Rate(now, streamMemory)) / rate
 	if s.role.relays {
 		free--
 	}

@@ -123,7 +123,7 @@ func TestAServerSpendsNoMoreOnSeedsThanItsRateForThem(t *testing.T) {
 			r.link(i % piece.Stripes)
 		}
 		r.uplink(100 * mbit)
-		r.Set(r.now, broadcast.Setting{Members: 2000, Crewed: true, Seeds: 8, SeedRate: rate})
+		r.Set(r.now, broadcast.Setting{Members: 2000, Crewed: true, Seeds: 8, StreamRate: rate})
 		for range 200 {
 			r.reset()
 			r.Publish(r.now, r.packed(bundleBytes))
@@ -134,6 +134,15 @@ func TestAServerSpendsNoMoreOnSeedsThanItsRateForThem(t *testing.T) {
 	if free, bounded := seeds(0), seeds(3*bundleBytes/gap.Seconds()); bounded > 3*7 || free < 8*7 {
 		t.Errorf("a bundle of seven pieces gets %d seeds at three times the stream's rate, and %d with no bound", bounded, free)
 	}
+}
+
+func TestAServerRelaysNoMoreThanItsRateForTheStream(t *testing.T) {
+	r := ready(t)
+	r.uplink(1000 * mbit)
+	r.Set(r.now, broadcast.Setting{Members: 2000, Crewed: true, StreamRate: 10 * mbit})
+	children := r.children(100, piece.All, symmetric)
+	r.stream(2*time.Second, bundleBytes)
+	r.expect("slots granted", r.sum(children, granted), 100, 200)
 }
 
 func TestSeedsGoAgainTwiceAfterAnOutage(t *testing.T) {
