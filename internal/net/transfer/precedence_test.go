@@ -83,3 +83,30 @@ func TestALiveStreamDoesNotWaitBehindBacklogsBecauseItsSessionHasOne(t *testing.
 		t.Errorf("it has waited for %d cells", slices.Index(c.cells, last))
 	}
 }
+
+func TestAFollowerThatIsBehindGetsTurnsAsLongAsTheOthers(t *testing.T) {
+	c, long := newCrowd(t), Bytes{randomBytes(2 << 20)}
+	for i := range 2 {
+		c.session(i).Open(1, long).SetPrecedence(Prompt)
+	}
+	c.sendUntil(10 * maxRun)
+	last := c.cells[len(c.cells)-maxRun:]
+	if slices.Min(last) != slices.Max(last) {
+		t.Errorf("the last cells went to the sessions %v", last)
+	}
+}
+
+func TestBacklogsGetPlacesOnlyForWhatFollowersLeave(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		c, long := newCrowd(t), Bytes{randomBytes(8 << 20)}
+		for range leastReaders + 1 {
+			c.session(0).Open(1, long)
+		}
+		if followed {
+			c.session(1).Open(1, long).SetPrecedence(Prompt)
+		}
+		if c.sendUntil(5000); c.server.Busy(c.now, 0) != followed {
+			t.Errorf("with a follower that takes most of the budget: %v, the server is busy: %v", followed, !followed)
+		}
+	}
+}
