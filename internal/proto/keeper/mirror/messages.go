@@ -99,7 +99,7 @@ func readReport(r *wire.Reader) (q report) {
 type orders struct {
 	// refusal, unless 0, is why the seat cannot vouch for the rest. Only wanted counts then.
 	refusal fleet.Refusal
-	// wanted is true if the seat's roster needs the mirror, and first if the seat is the one that packs.
+	// wanted is true if the seat's roster needs the mirror, and first if the seat is the one that packs and has heard from all mirrors.
 	wanted, first bool
 	// A mirror that has not started begins after the height begin. The seat has trimmed under the height kept.
 	begin, kept uint64

@@ -50,9 +50,9 @@ func (m *mirror) chooseSource(now mono.Time) int {
 	alive := func(seat int) bool { return seat >= 0 && m.seats[seat].answers(now) }
 	quick := func(seat int) bool { return alive(seat) && now >= m.seats[seat].slowUntil }
 	best := func(seat int) bool { return quick(seat) && m.seats[seat].first == m.filled }
-	order := [fleet.Seats]int{0, 1, 2} // the second seat is the one that covers for the packer
-	if (!m.filled || now < m.seats[0].slowUntil) && m.service.config.Self[0]%2 == 1 {
-		order[1], order[2] = 2, 1
+	order := [fleet.Seats]int{1, 2, 0} // the second seat is the one that covers for the packer
+	if spreads := !m.filled || now < m.seats[0].slowUntil; spreads && m.service.config.Self[0]%2 == 1 {
+		order[0], order[1] = 2, 1
 	}
 	for _, suits := range []func(int) bool{best, quick, alive} {
 		if suits(m.source) {
