@@ -51,7 +51,8 @@ type mirroring struct {
 	// grownAt is when a mirror's bytes last added to the log, or to a long bundle that it lacks.
 	grownAt mono.Time
 	// beats is true while the present stream does.
-	beats bool
+	beats    bool
+	approach approach
 }
 
 // SetMirrors takes the keepers to read from, best first. The reader moves only if its own has gone, or a better one is new.

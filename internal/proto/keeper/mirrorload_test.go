@@ -34,3 +34,23 @@ func TestMirrorsGoOnServingBesideAPackerThatCannotFeedThemAll(t *testing.T) {
 		t.Errorf("with %d mirrors a message waits for %v", before, wait)
 	}
 }
+
+func TestAPhoneThatTheFleetHasNoRoomForLinksBeforeItsBacklogEnds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.addSpares(0, 8)
+	members := w.followers(16)
+	sleeper, awake := members[15], members[:15]
+	sleeper.phone.Sleep(w.now)
+	w.heavyStream(8*time.Second, awake, func() {})
+	backlog := awake[0].keep("the end of the backlog")
+	sleeper.phone.Wake(w.now)
+	linkedFirst := false
+	w.heavyStream(6*time.Second, awake, func() { linkedFirst = linkedFirst || sleeper.linked() && !sleeper.Had(backlog) })
+	if !linkedFirst || !sleeper.Had(backlog) {
+		t.Errorf("it has linked during its backlog: %v, and has all of that: %v", linkedFirst, sleeper.Had(backlog))
+	}
+	if wait := w.heavyStream(time.Second, members, func() {}); wait > 500*time.Millisecond {
+		t.Errorf("a message then waits for %v", wait)
+	}
+}

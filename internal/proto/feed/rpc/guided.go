@@ -79,6 +79,7 @@ func (v *Client) tickGuide(now mono.Time) {
 		v.useMirrors(now)
 	}
 	v.reader.Frugal = v.guide != nil && v.Follower.Frugal()
+	v.tickOverflow(now)
 }
 
 // lapseGuide drops the mirrors of a stored guide once one of them has not answered at all. The others may be gone too, and each
