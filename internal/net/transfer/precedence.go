@@ -19,8 +19,8 @@ const (
 	precedences = iota
 )
 
-// A Bulk sender gets a turn at least once in bulkEvery cells, which is a tenth of the budget.
-const bulkEvery = 10 * sharedTurn
+// The senders of each precedence get at least one cell for every passedCells that those of a higher one send while they wait, which is a tenth of the budget.
+const passedCells = 9
 
 // SetPrecedence applies from the next Wake. The stream may be nil or over.
 func (t *Stream) SetPrecedence(p Precedence) {
@@ -58,29 +58,38 @@ func (s *Server) waiting() int {
 	return len(s.queues[Bulk]) + len(s.queues[Prompt]) + len(s.queues[Upstream])
 }
 
-// next removes the sender whose turn it is from its queue.
+// next removes the sender whose turn it is from its queue. A tenth of a thin uplink is so little that readers would take the server
+// for dead. So no sender passes one that has waited longestWait more than itself.
 func (s *Server) next() *Sender {
-	p := Bulk
-	switch bulkIsDue := len(s.queues[Bulk]) > 0 && s.stats.Cells-s.bulkAt >= bulkEvery; {
-	case bulkIsDue:
-	case len(s.queues[Upstream]) > 0:
-		p = Upstream
-	case len(s.queues[Prompt]) > 0:
-		p = Prompt
+	next := Upstream
+	for len(s.queues[next]) == 0 {
+		next--
 	}
-	if p == Bulk {
-		s.bulkAt = s.stats.Cells
+	for p := range next {
+		if queue := s.queues[p]; len(queue) > 0 && (s.owed[p] > 0 || s.queues[next][0].queuedAt.Sub(queue[0].queuedAt) > longestWait) {
+			next = p
+			break
+		}
 	}
-	sender := s.queues[p][0]
-	s.queues[p][0], s.queues[p], sender.queued = nil, s.queues[p][1:], false
+	sender := s.queues[next][0]
+	s.queues[next][0], s.queues[next], sender.queued = nil, s.queues[next][1:], false
 	return sender
+}
+
+// countTurn follows a turn of so many cells.
+func (s *Server) countTurn(now mono.Time, taker Precedence, cells int) {
+	for p := range taker {
+		if len(s.queues[p]) > 0 {
+			s.owed[p] += cells
+		}
+	}
+	if s.owed[taker] = max(s.owed[taker], 0) - passedCells*cells; taker > Bulk {
+		s.preceding.Add(now, precedingMemory, float64(cells*cellSize))
+	}
 }
 
 func (s *Server) enqueue(now mono.Time, sender *Sender) {
 	p := sender.precedence()
-	if len(s.queues[Bulk]) == 0 {
-		s.bulkAt = s.stats.Cells
-	}
 	sender.queued, sender.queuedAs, sender.queuedAt, s.queues[p] = true, p, now, append(s.queues[p], sender)
 }
 

@@ -110,3 +110,38 @@ func TestBacklogsGetPlacesOnlyForWhatFollowersLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPrecedenceStarvesAnotherOnAThinUplink(t *testing.T) {
+	const cells = 600
+	c, long := newCrowd(t), Bytes{randomBytes(2 << 20)}
+	c.server.SetBudget(64 << 10)
+	for p := range Precedence(precedences) {
+		c.session(int(p)).Open(1, long).SetPrecedence(p)
+	}
+	c.sendUntil(cells)
+	c.cells = nil
+	c.sendUntil(cells)
+	var got [precedences]int
+	for _, p := range c.cells {
+		got[p]++
+	}
+	if min(got[Bulk], got[Prompt]) < cells/15 || got[Upstream] < cells*2/3 {
+		t.Errorf("the precedences have got %v cells", got)
+	}
+}
+
+func TestEachBacklogGetsATurnEveryFewSecondsOnAVeryThinUplink(t *testing.T) {
+	const backlogs = 4
+	c, long := newCrowd(t), Bytes{randomBytes(2 << 20)}
+	c.server.SetBudget(8 << 10)
+	c.session(0).Open(1, long).SetPrecedence(Upstream)
+	for i := range backlogs {
+		c.session(1+i).Open(1, long)
+	}
+	c.sendUntil(300)
+	c.cells = nil
+	c.sendUntil(30) // which takes under 5 s
+	if served := len(slices.Compact(slices.Sorted(slices.Values(c.cells)))); served <= backlogs {
+		t.Errorf("the cells went to the sessions %v", c.cells)
+	}
+}
