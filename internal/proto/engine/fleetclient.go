@@ -138,7 +138,7 @@ func (v *visited) OwnPack(message wire.ID) *wire.Bundle {
 		return nil
 	}
 	b := (*Channel)(v).servable(id)
-	if b == nil || b.Publisher != v.node.Key() || slices.ContainsFunc(b.Messages, func(m wire.Message) bool { return m.Author != b.Publisher }) {
+	if b == nil || b.Publisher != v.node.Key() || b.Find(message) == nil || slices.ContainsFunc(b.Messages, func(m wire.Message) bool { return m.Author != b.Publisher }) {
 		return nil
 	}
 	return b

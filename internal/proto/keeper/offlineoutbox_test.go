@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
 )
 
 // offlineAuthors returns members that are asleep, and have each written so many messages since.
@@ -47,4 +50,40 @@ func TestKeepersLogAnOfflineOutboxInItsAuthorsBundles(t *testing.T) {
 			t.Errorf("keeper %d has %d bundles, and the authors have logged %d", i, status.Counters.Delivered, published)
 		}
 	}
+}
+
+// The upload lasts for longer than a visit usually does, and could go faster than a keeper takes one author's messages.
+func TestALongOutboxIsUploadedOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	const messages, size = 190, 60_000
+	author, sent := w.offlineAuthors(1, messages, size)[0], 0
+	w.hold = func(p packet) bool {
+		if p.from == author.phone.addr {
+			sent += len(p.data)
+		}
+		return false
+	}
+	author.phone.Wake(w.now)
+	w.within(time.Minute, "the keeping", func() bool { return author.Status().Outbox == 0 })
+	if sent > messages*size*5/4 {
+		t.Errorf("the author has sent %d bytes for %d of its own", sent, messages*size)
+	}
+}
+
+// A keeper parks the bundle, and names the gaps only of a message that is parked alone.
+func TestAPackedOutboxBringsTheKeepersWhatItFollows(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob := w.attached(1), w.attached(1)
+	unkept := w.passOn(bob, ann, 1)
+	w.onlyCallKeepers()
+	w.attached(1).backlog() // so that message lies under the keepers' top
+	var last wire.ID
+	for range 10 {
+		last = ann.send("in one burst")
+	}
+	w.run(time.Second)
+	ann.phone.Wake(w.now)
+	w.within(3*time.Second, "the keeping", func() bool { return ann.Kept(last) && w.holders(1, unkept) >= fleet.Quorum })
 }

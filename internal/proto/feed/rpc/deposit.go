@@ -79,6 +79,9 @@ type share struct {
 	// movedAt is when the upload last got further at a fair pace, and trip is the keeper's last round trip, or 0.
 	movedAt mono.Time
 	trip    time.Duration
+	// packed is true once it has been sent the messages in the member's bundles, and alone once that has not been enough.
+	// A keeper names what a message waits for only if that is parked alone.
+	packed, alone bool
 	// ancestors is how many of those of what it lacks it is sent next.
 	ancestors int
 	parts     handing
@@ -142,6 +145,14 @@ func (v *Client) tickDeposit(now mono.Time) {
 	}
 	v.pursue(now, v.deposit)
 	v.sendAhead(now, v.deposit)
+}
+
+// PackedByAuthor reports whether a deposit has a bundle that its author has packed. The lone messages beside it are links of the same
+// chain. If a keeper held them for its own bundles, each would hold up the author's next bundle for that long.
+func PackedByAuthor(deposit []*wire.Bundle) bool {
+	return slices.ContainsFunc(deposit, func(b *wire.Bundle) bool {
+		return !b.Solo() && len(b.Messages) > 0 && b.Messages[0].Author == b.Publisher
+	})
 }
 
 // keepToLimit delays a new deposit while the member is over its limit. A keeper would drop the page after its upload.
@@ -208,6 +219,7 @@ func (v *Client) uploading(d *deposit) bool {
 
 func (v *Client) askReceipt(now mono.Time, d *deposit, seat int) {
 	share, voter := &d.shares[seat], &d.voters[seat]
+	share.alone = share.alone || share.packed && slices.Contains(share.lacks, d.last().ID)
 	var p page
 	if !share.had && voter.refusal == 0 {
 		p = v.supply(d, share)
@@ -215,6 +227,7 @@ func (v *Client) askReceipt(now mono.Time, d *deposit, seat int) {
 	if p.bytes > shortDeposit && v.uploading(d) {
 		p = page{}
 	}
+	share.packed = share.packed || slices.ContainsFunc(p.bundles, func(b *wire.Bundle) bool { return !b.Solo() && b.Find(d.last().ID) != nil })
 	if v.uploads.small > 0 && !share.parts.whole {
 		if long := share.parts.firstLong(&p, share.lacks); long != nil {
 			v.handPart(now, d, seat, long)
@@ -291,7 +304,9 @@ func (v *Client) supply(d *deposit, share *share) (p page) {
 	if len(share.lacks) == 0 || slices.Contains(share.lacks, d.last().ID) {
 		var last *wire.Bundle
 		for _, b := range d.messages {
-			if last == nil || last.Find(b.ID) == nil {
+			if share.alone {
+				p.add(b)
+			} else if last == nil || last.Find(b.ID) == nil {
 				last = cmp.Or(v.member.OwnPack(b.ID), b)
 				p.add(last)
 			}
