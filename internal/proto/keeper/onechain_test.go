@@ -60,3 +60,26 @@ func TestASeatSoonStopsCoveringForAPackerThatIsOnlyLate(t *testing.T) {
 		t.Errorf("when the packer later stalls, a message takes %v", wait)
 	}
 }
+
+// The second stall's message cites only old bundles, since its author hears nothing.
+func TestASeatThatCoversAgainFollowsThePackersLastBundle(t *testing.T) {
+	t.Parallel()
+	w, seats, members := busyCrowd(t)
+	author, others := members[0], members[1:]
+	stalled := func(p packet) bool { return p.to == seats[0].addr || p.from == seats[0].addr }
+	w.hold = stalled
+	w.stream(400*time.Millisecond, members, nil)
+	w.hold = nil
+	w.stream(3*time.Second, members, nil)
+	w.run(200 * time.Millisecond)
+	w.hold = func(p packet) bool { return p.to == author.phone.addr }
+	w.stream(500*time.Millisecond, others, nil)
+	w.run(200 * time.Millisecond)
+
+	w.hold = func(p packet) bool { return stalled(p) || p.to == author.phone.addr }
+	id, second := author.send("late"), seats[1].Channel(secret(1).Channel())
+	w.within(time.Second, "the cover", func() bool { return second.Had(id) })
+	if heads := second.Status().Heads; heads != 1 {
+		t.Errorf("the second seat's log has %d heads", heads)
+	}
+}
