@@ -96,6 +96,27 @@ func TestAPhoneThatWaitsToLookAgainFollowsButIsNotAssured(t *testing.T) {
 	}
 }
 
+// noRecords is the state of an owned channel in which nothing has happened.
+type noRecords struct{ RecordSync }
+
+func (noRecords) Digest() uint64 { return 0 }
+
+// ownedMember is a member of such a channel.
+type ownedMember struct{ *node }
+
+func (ownedMember) RecordSync() RecordSync { return noRecords{} }
+
+func TestAPhoneThatWaitsToLookAgainTakesItsRecordsForStale(t *testing.T) {
+	w := newWorld(t, 1)
+	w.cutOffAll(time.Minute)
+	bob := w.phone()
+	bob.look()
+	w.within(50, "the pause", func() bool { return bob.client.lookAgainAt != 0 })
+	if bob.client.member = (ownedMember{bob}); bob.client.isInformed(w.now) {
+		t.Error("Bob would serve others, though no watch tells him of bans")
+	}
+}
+
 func TestAKeeperThatIsCutOffTellsEachWatcherInTime(t *testing.T) {
 	for name, c := range map[string]struct {
 		recordSync RecordSync

@@ -132,7 +132,7 @@ func (v *Client) isInformed(now mono.Time) bool {
 		return false
 	}
 	looked := len(v.rounds) > 0 && v.rounds[len(v.rounds)-1].answered() && v.look == v.begun && now.Sub(v.lookAt) < recordsLife
-	return looked || v.current && !v.failing(v.watched) || v.member.Spare().Informed
+	return looked || v.Assured() && !v.failing(v.watched) || v.member.Spare().Informed
 }
 
 // meet takes the answer to an offer. A keeper soon returns that of a member that is behind, which then has more to offer.
