@@ -81,7 +81,7 @@ A cancelled call does not reach its server, so in the old session the new report
 
 ### Blind watches came back each second
 
-With 2,000 watchers that come back at once, a keeper that was cut off ended 32,000 watches in 20 s (simulated). **That is still so.** We paced them at 200 a second for all its channels together, and took that out again.
+With 2,000 watchers that come back at once, a keeper that was cut off ended 32,000 watches in 20 s (simulated). We paced them at 200 a second for all its channels together, and took that out again.
 
 | Option | Verdict |
 | --- | --- |
@@ -94,7 +94,7 @@ The other three were not built. The pace gave a wrong answer: in a crowd, a phon
 as phones of the previous release do, it said that it was synced for that long while it lacked a kept message. Being cut off may cost time, but never a right answer.
 
 A phone that backs off would be right only if it stopped saying `Synced` meanwhile. It would also have to go on following, and not link, which both depend on that state today. That was too large a change to make untried.
-So the load is a known issue, with an expected failure in `TestAKeeperThatIsCutOffDoesNotHaveACrowdComeBackEachSecond`.
+It was [made later](bugs/blind-watches-came-back.md).
 `TestAKeeperThatIsCutOffTellsEachWatcherInTime` now gives a crowd of 15,000 the same 3.5 s as an owned channel, and failed with the pace.
 
 ## Where the keepers' CPU went
