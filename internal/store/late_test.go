@@ -22,7 +22,7 @@ func TestWhatAnAuthorWroteBeforeItResumedIsLateWhateverHappensInBetween(t *testi
 	t.Parallel()
 	root := datedAt(10)
 	resumed, forgotten := resumedAt(1000, root.ID), written(1, 0, 1, root.ID)
-	higher, successor := datedAt(21, forgotten.ID), datedAt(1001, resumed.ID)
+	higher, successor := written(1, 1, 1, forgotten.ID), datedAt(1001, resumed.ID)
 	for name, between := range map[string]func(*Store, *memdisk.Disk) *Store{
 		"nothing": func(s *Store, _ *memdisk.Disk) *Store { return s },
 		"a kill before the commit, then sealing and a power loss": func(_ *Store, d *memdisk.Disk) *Store {

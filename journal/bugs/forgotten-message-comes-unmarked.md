@@ -2,7 +2,7 @@
 
 - **Found by** testers, which were models. Ann was restored while the only holder of her last messages was off and unknown to everybody else. She wrote again. When the holder returned, every other log had the older messages after the newer one, and none was marked `Late`.
 - **Cause.** That order [cannot be kept](../order-after-a-restore.md). The mark was missing because a reader could not tell such a message from a concurrent one of a second device with the same key.
-- **Fix.** A device's first message after a recovery is dated, and carries an extension with the first folder mark that the device had. Each reader stores that, and marks the device's messages that are dated earlier, or have no date and are no higher.
+- **Fix.** A device's first message after a recovery is dated, and carries an extension with the first folder mark that the device had. Each reader stores that, and marks the device's messages that are dated earlier, or have no date.
 - **Wrong guesses.** The first form went by the author's key, with the rule of `Status.Overtaken`. It set false marks in 7 of about 300 drawn seeds. A snapshot that is put back repeats heights, so a date must decide where there is one.
   That left 2 of 400, both with a second device. The dates of a burst are consecutive and lag behind the clock, so a second device that kept chatting had all its lines marked. Hence the device's first mark.
 - **Tests.** `TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported` was an expected failure. `internal/store/late_test.go` has kills, sealing, two restores from one backup and a second device. The case is `restores/forgotten_message_is_marked_late`.
@@ -16,3 +16,4 @@
   A second device that the seventh release had made resumed under the original's first mark, so the original's offline messages were marked. It now derives a mark from its line.
   After a restore with the clock a day ahead, and a second with a right clock, all new messages were marked. An author now dates nothing before a resumption of its own that its log has.
   The cases are `previews/positions_hold_beside_a_forgotten_message`, `upgrade/older_second_device_is_not_late` and `restores/late_marks_outlast_a_wrong_clock`. A clock that is behind still hides the mark.
+  It also found that 260 of 300 lines of a quick writer came unmarked. In a stream they have no dates, and the first rule marked those only up to the height of the new message. A device that has resumed now dates all that it writes, so any undated one is older.

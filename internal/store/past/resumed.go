@@ -28,14 +28,8 @@ type resumption struct {
 	date  uint64
 }
 
-// follows reports whether m, which is of the same device, was written earlier. A height decides only for want of a date,
-// since an older copy of a folder repeats heights.
-func (r *resumption) follows(m *wire.Message) bool {
-	if m.Date != 0 {
-		return m.Date < r.date
-	}
-	return m.ID.Height <= r.id.Height
-}
+// follows reports whether m, which is of the same device, was written earlier. A device that has resumed dates all that it writes.
+func (r *resumption) follows(m *wire.Message) bool { return m.Date < r.date }
 
 // Resumptions holds that message of each device in a log that has had a loss. What the device had written before, and
 // arrives only after it, is out of order.

@@ -45,10 +45,11 @@ func New(config Config) *Composer { return &Composer{Config: config} }
 // Save signs a draft, and writes it to the outbox. Live says that the member follows a stream.
 //
 // The folder may be an older copy that repeats its heights, and readers that have forgotten those then know the message
-// for new by its date. One that follows a live stream needs none, but for its first since a loss.
+// for new by its date. One that follows a live stream needs none, unless its device has had a loss: readers would take it for a forgotten one.
 func (c *Composer) Save(d wire.Draft, live bool) (*wire.Bundle, error) {
-	if !live || c.Settings.Resuming {
-		d.Date = c.nextDate()
+	resumedAt := c.Store.ResumedAt(c.Settings.FirstMarkOfDevice())
+	if !live || c.Settings.Resuming || c.Settings.Written.Date != 0 || resumedAt != 0 {
+		d.Date = c.nextDate(resumedAt)
 	}
 	copy(d.Nonce[:], c.Settings.Mark[:])
 	b := d.Sign(c.Channel, c.Author)
@@ -70,12 +71,12 @@ func (c *Composer) Extend(list wire.Extensions) wire.Extensions {
 
 // nextDate gives the messages of one burst consecutive dates, so that a reader can remember exactly which it has had.
 // None is before a message by which this device has resumed, whatever the clock says, since readers would mark it late.
-func (c *Composer) nextDate() uint64 {
+func (c *Composer) nextDate(resumedAt uint64) uint64 {
 	wall := c.Wall().UnixMilli()
 	if c.lastDate++; wall < c.datedAt || wall-c.datedAt > burstPause.Milliseconds() {
 		c.lastDate = max(c.lastDate, wall)
 	}
-	c.lastDate = max(c.lastDate, int64(c.Store.ResumedAt(c.Settings.FirstMarkOfDevice()))+1)
+	c.lastDate = max(c.lastDate, int64(resumedAt)+1)
 	c.datedAt = wall
 	return uint64(c.lastDate)
 }
