@@ -14,6 +14,8 @@ const (
 	maxRemembered, rememberFor = 1 << 18, 30 * time.Second
 	// Work is counted in bytes parsed. A look-up in the index counts as lookUpWork, and a record that is remembered as recallWork.
 	lookUpWork, recallWork = 256, 16
+	// Taking a message out of its packed record counts as messageWork, since that record may have to be parsed.
+	messageWork = 8 << 10
 )
 
 // citeMemory remembers which records of a log cite which. Readers that have passed the same branch need the same records, so a
@@ -30,14 +32,20 @@ type recordCites struct {
 	height uint64
 	// hash is the ShortHash of its ID, and bytes its length.
 	hash, bytes uint32
-	// cites holds the records that logged what it cites.
-	cites []cite
+	cites
 }
 
-// cite leads to a record. Whoever has the citing bundle need not have that record, if only one of its messages is cited.
-type cite struct {
-	at        store.Cursor
-	ofMessage bool
+// cites says where the log has what a bundle cites.
+type cites struct {
+	// records holds the cited bundles, and enclosed the cited messages that came in a packed one.
+	records  []store.Cursor
+	enclosed []enclosed
+}
+
+// enclosed is a message inside a packed record. Whoever has the message need not have that record.
+type enclosed struct {
+	at store.Cursor
+	id wire.ID
 }
 
 // recall returns the record at a cursor and the work that this took. Found is false if the log cannot read it.
@@ -58,18 +66,22 @@ func (m *citeMemory) recall(at store.Cursor) (r recordCites, work int, found boo
 	if m.records == nil || m.size > maxRemembered {
 		m.records, m.size = map[store.Cursor]recordCites{}, 0
 	}
-	m.records[at], m.size = r, m.size+1+len(r.cites)
+	m.records[at], m.size = r, m.size+1+len(r.records)+len(r.enclosed)
 	return r, len(b.Raw) + lookUpWork*(1+len(ids)), true
 }
 
 // locate leaves out the IDs that the log lacks.
-func (m *citeMemory) locate(ids []wire.ID) (cites []cite) {
+func (m *citeMemory) locate(ids []wire.ID) (c cites) {
 	for _, id := range ids {
-		if at, logged := m.log.Locate(id); logged {
-			cites = append(cites, cite{at: at, ofMessage: m.log.IDAt(at) != id})
+		switch at, logged := m.log.Locate(id); {
+		case !logged:
+		case m.log.IDAt(at) == id:
+			c.records = append(c.records, at)
+		default:
+			c.enclosed = append(c.enclosed, enclosed{at, id})
 		}
 	}
-	return slices.Compact(cites)
+	return c
 }
 
 func (m *citeMemory) forget() { m.records, m.size = nil, 0 }

@@ -1,8 +1,10 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -26,10 +28,16 @@ type repair struct {
 	// The read begins at start. The records from ahead on have yet to join the lacking ones, as long as aheadBytes is above 0.
 	start, ahead store.Cursor
 	aheadBytes   int
+	// An earlier read has brought the lacking records before resumed.
+	resumed store.Cursor
 	// wanted holds the records that the reader has asked for, and landmarks those that it has named as its own, lowest first.
 	wanted, landmarks []located
 	// A record that is in both sets is had.
 	lacked, had frontier
+	// hadMessages holds those that the reader has and the log has only inside packed records, in the order of those, until their cites
+	// have been followed. Seen holds all that it has ever had.
+	hadMessages []enclosed
+	seen        map[wire.ID]bool
 	// measured is the lacking record whose distance was last found to be in reach.
 	measured store.Cursor
 
@@ -77,19 +85,21 @@ func (f *frontier) pop() store.Cursor {
 
 // newRepair returns the repair for a read that begins at start.
 func newRepair(memory *citeMemory, q *Request, start store.Cursor) *repair {
-	r := &repair{memory: memory, floor: q.Floor, start: start, ahead: start, aheadBytes: lookAhead}
+	r := &repair{memory: memory, floor: q.Floor, start: start, ahead: start, aheadBytes: lookAhead, seen: map[wire.ID]bool{}}
 	for _, id := range q.Wanted {
 		if at, logged := memory.log.Locate(id); logged && at < start && id.Height >= q.Floor {
 			r.wanted = append(r.wanted, located{at, id.Height})
 			r.lacked.add(at)
 		}
 	}
-	for _, id := range ascending(slices.Concat(q.Landmarks, q.Recent)) {
-		if at, logged := memory.log.Locate(id); logged && memory.log.IDAt(at) == id {
-			r.landmarks = append(r.landmarks, located{at, id.Height})
-			r.had.add(at)
-		}
+	if last, found := memory.log.Locate(q.After); found && last < start && (len(r.lacked.edge) == 0 || last < r.lacked.edge[0]) {
+		r.resumed = last + 1
 	}
+	landmarks := memory.locate(ascending(slices.Concat(q.Landmarks, q.Recent)))
+	for _, at := range landmarks.records {
+		r.landmarks = append(r.landmarks, located{at, memory.log.IDAt(at).Height})
+	}
+	r.addHad(landmarks)
 	return r
 }
 
@@ -105,6 +115,8 @@ func (r *repair) step(work int) (left int, ended bool) {
 			return work, true
 		case r.had.has(r.lacked.latest()) && r.lacked.latest() < r.start:
 			r.lacked.pop()
+		case r.messageIsLatest():
+			work -= r.visitMessage()
 		case len(r.had.edge) == 0 || r.had.latest() < r.lacked.latest():
 			work -= r.visitLacked(r.lacked.pop())
 		case r.outOfReach():
@@ -133,11 +145,14 @@ func (r *repair) visitLacked(at store.Cursor) (work int) {
 	if !found || record.height < r.floor || r.had.has(at) {
 		return work
 	}
-	if at < r.start {
+	if r.resumed <= at && at < r.start {
 		r.passed = append(r.passed[max(0, len(r.passed)+1-maxPlanned):], at)
 	}
-	for _, c := range record.cites {
-		r.lacked.add(c.at)
+	for _, cited := range record.records {
+		r.lacked.add(cited)
+	}
+	for _, message := range record.enclosed {
+		r.lacked.add(message.at)
 	}
 	return work
 }
@@ -150,12 +165,42 @@ func (r *repair) visitHad(at store.Cursor) (work int) {
 	if at >= r.start {
 		r.spared = append(r.spared[max(0, len(r.spared)+1-maxPlanned):], record.hash)
 	}
-	for _, c := range record.cites {
-		if !c.ofMessage {
-			r.had.add(c.at)
+	r.addHad(record.cites)
+	return work
+}
+
+func (r *repair) addHad(c cites) {
+	for _, at := range c.records {
+		r.had.add(at)
+	}
+	for _, message := range c.enclosed {
+		if !r.seen[message.id] && !r.had.has(message.at) {
+			place, _ := slices.BinarySearchFunc(r.hadMessages, message.at, func(m enclosed, at store.Cursor) int { return cmp.Compare(m.at, at) })
+			r.hadMessages, r.seen[message.id] = slices.Insert(r.hadMessages, place, message), true
 		}
 	}
-	return work
+}
+
+// messageIsLatest reports whether the last of hadMessages is next. By then the repair knows whether the reader has its whole record.
+func (r *repair) messageIsLatest() bool {
+	if len(r.hadMessages) == 0 {
+		return false
+	}
+	at := r.hadMessages[len(r.hadMessages)-1].at
+	return at >= r.lacked.latest() && (len(r.had.edge) == 0 || at > r.had.latest())
+}
+
+func (r *repair) visitMessage() (work int) {
+	message := r.hadMessages[len(r.hadMessages)-1]
+	if r.hadMessages = r.hadMessages[:len(r.hadMessages)-1]; r.had.has(message.at) {
+		return recallWork
+	}
+	b := r.memory.log.Bundle(message.id)
+	if b == nil {
+		return lookUpWork
+	}
+	r.addHad(r.memory.locate(b.Cites))
+	return messageWork + lookUpWork*len(b.Cites)
 }
 
 // outOfReach reports whether the latest lacking record lies far before those that the reader is known to have.
