@@ -13,7 +13,8 @@
 //
 // A position says where to read, and never what is true. Two holders may order concurrent bundles differently, so a read
 // can begin too late. The reader then finds a gap, or still lacks one of the holder's heads. It asks again, naming that
-// ID and some landmarks of its own log. The server answers with a [Walk], which finds exactly the branch that is lacking.
+// ID and some landmarks of its own log. The server then goes back through its log, and sends exactly the branches that are
+// lacking. That is a repair. It remembers the cites of the records that it has parsed, so further repairs cost next to nothing.
 //
 // # Slices
 //

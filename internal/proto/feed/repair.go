@@ -14,7 +14,7 @@ const (
 	// To prove that the reader has a record, a repair goes through up to reach bytes of the log. One that lies further back is usually
 	// a sleeper's old cite, which the reader has. Otherwise the reader names it next. A distance of nearRecords is not measured.
 	reach, nearRecords = 8 << 20, 32
-	// maxPlanned bounds the records that a repair lists. It keeps the earliest, and the reader asks again for the rest.
+	// maxPlanned bounds each list of a repair. It keeps the earliest records, and the reader asks again for the rest.
 	maxPlanned = 64 << 10
 )
 
@@ -174,7 +174,7 @@ func (r *repair) addHad(c cites) {
 		r.had.add(at)
 	}
 	for _, message := range c.enclosed {
-		if !r.seen[message.id] && !r.had.has(message.at) {
+		if !r.seen[message.id] && !r.had.has(message.at) && len(r.seen) < maxPlanned {
 			place, _ := slices.BinarySearchFunc(r.hadMessages, message.at, func(m enclosed, at store.Cursor) int { return cmp.Compare(m.at, at) })
 			r.hadMessages, r.seen[message.id] = slices.Insert(r.hadMessages, place, message), true
 		}

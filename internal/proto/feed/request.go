@@ -36,7 +36,7 @@ type Request struct {
 	// Wanted holds IDs that the reader knows it lacks, in ascending order.
 	Wanted []wire.ID
 	// Landmarks holds bundles that the reader has, with their ancestors. If there are any, the server also sends the lacking
-	// ancestors of what is wanted.
+	// ancestors of what is wanted, and of the first records of the read.
 	Landmarks []wire.ID
 	// Ancestors is how many to send of the wanted IDs under Floor. The reader has no landmarks there.
 	Ancestors int

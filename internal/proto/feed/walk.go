@@ -15,7 +15,7 @@ const (
 	landmarksAt = 2
 )
 
-// Walk finds the ancestors of some wanted IDs that a reader lacks, as git does for a fetch. It goes down from the wanted
+// Walk finds what a lender lends: the ancestors of some wanted IDs that a reader lacks, each message by itself. It goes down from the wanted
 // IDs and from bundles that the reader has, highest first, until only ancestors of the second kind are left.
 type Walk struct {
 	// Wanted holds IDs in ascending order. They are lacking whatever else the walk finds.
