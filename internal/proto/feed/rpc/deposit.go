@@ -147,14 +147,6 @@ func (v *Client) tickDeposit(now mono.Time) {
 	v.sendAhead(now, v.deposit)
 }
 
-// PackedByAuthor reports whether a deposit has a bundle that its author has packed. The lone messages beside it are links of the same
-// chain. If a keeper held them for its own bundles, each would hold up the author's next bundle for that long.
-func PackedByAuthor(deposit []*wire.Bundle) bool {
-	return slices.ContainsFunc(deposit, func(b *wire.Bundle) bool {
-		return !b.Solo() && len(b.Messages) > 0 && b.Messages[0].Author == b.Publisher
-	})
-}
-
 // keepToLimit delays a new deposit while the member is over its limit. A keeper would drop the page after its upload.
 func (v *Client) keepToLimit(now mono.Time, d *deposit) {
 	if d.spreading || d.surplus {
