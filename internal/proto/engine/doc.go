@@ -30,7 +30,7 @@
 //   - Having all of them: custody, sync, uptodate, witness, notices, history, retention, refills.
 //   - Losses: disk, mending, recovery, appeals, returns.
 //   - Roles: owned, compared.
-//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, helping, leftover, refusal.
+//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, deserted, helping, leftover, refusal.
 //   - Previews: preview, previewedheads, summary, skip, skipbehind.
-//   - At a keeper: keeper, hosting, deposits, board, stall, handon, expiredcut, unopened.
+//   - At a keeper: keeper, hosting, deposits, rejoining, board, stall, handon, expiredcut, unopened.
 package engine
