@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,5 +82,33 @@ func TestASeatThatCoversAgainFollowsThePackersLastBundle(t *testing.T) {
 	w.within(time.Second, "the cover", func() bool { return second.Had(id) })
 	if heads := second.Status().Heads; heads != 1 {
 		t.Errorf("the second seat's log has %d heads", heads)
+	}
+}
+
+// The packer has no link to a phone, and so packs nothing. Its siblings have, and leave the deposits to it.
+func TestTheMeshSoonGetsWhatAPackerWithoutLinksHasLoggedAlone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	author := w.attached(1)
+	first := w.list.Seats(secret(1).Channel())[0].Addr
+	w.hold = func(p packet) bool { // the author is the first phone
+		other := max(p.to.Addr().As4()[3], p.from.Addr().As4()[3])
+		return (p.to == first || p.from == first) && other > author.phone.addr.Addr().As4()[3]
+	}
+	members := []member{author, w.invited(1), w.invited(1), w.invited(1), w.invited(1)}
+	w.run(30 * time.Second)
+	author.phone.Sleep(w.now)
+	w.run(time.Minute)
+	author.phone.Wake(w.now)
+	author.keep("the first")
+	chatter := func() { members[1].send("so that the mesh has a stream of its own") }
+	w.stream(4*time.Second, members[:1], chatter)
+	var ids []wire.ID
+	w.stream(time.Second, members[1:2], func() { ids = append(ids, author.send("deposited")) })
+	w.run(100 * time.Millisecond)
+	for i, m := range members {
+		if slices.ContainsFunc(ids, func(id wire.ID) bool { return !m.Had(id) }) || m.linked() == (i == 0) {
+			t.Errorf("member %d lacks deposits after 0.1 s, or is wrongly linked (%v)", i, m.linked())
+		}
 	}
 }
