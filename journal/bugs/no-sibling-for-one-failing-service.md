@@ -6,3 +6,6 @@
 - **Not chosen.** The keeper could say that it is not pushing at all, which needs no new field. But a large channel always has a dead endpoint, so every member would be pushed three times. Keeping the state for each host has the same flaw under a wildcard.
 - **Tests.** `TestASiblingPushesOnlyToTheDeviceThatTheFirstKeeperCannotReach` and `TestASiblingPushesMentionsBesideAKeeperThatIsRefused`, and the cases `pushes/sibling_pushes_where_one_service_refuses_a_keeper` (5 s, real) and `pushes/mention_is_pushed_beside_refused_keeper` (5 to 13 s, real).
 - **Cost.** An endpoint that is dead for all is now tried by all three keepers. A sibling of the seventh release steps in only when all services fail.
+- **A tester of the fix** found three gaps, of which two were regressions. A service that answered one keeper with `Retry-After: 1` for ever kept the siblings out, so a wait now counts only while it lasts, and only from 4 s.
+  The third seat left the rows to a second of the seventh release, which ignores them. And no sibling asked about a push that was owed with no news, as after a pause.
+  The cases are `pushes/sibling_pushes_where_a_keeper_is_asked_to_retry`, `pushes/sibling_pushes_what_a_resumed_phone_is_owed` and `upgrade/third_keeper_pushes_beside_an_old_second`.

@@ -13,30 +13,30 @@ import (
 type refusing struct {
 	*gateway
 	endpoint string
-	outcome  push.Outcome
+	result   push.Result
 }
 
 func (g refusing) Post(p push.Push) push.Result {
 	if p.Endpoint == g.endpoint {
-		return push.Result{Outcome: g.outcome}
+		return g.result
 	}
 	return g.gateway.Post(p)
 }
 
-func (w pushWorld) refuseFirstSeat(endpoint string, outcome push.Outcome) {
-	w.world.gateway = refusing{w.gateway, endpoint, outcome}
+func (w pushWorld) refuseFirstSeat(endpoint string, result push.Result) {
+	w.world.gateway = refusing{w.gateway, endpoint, result}
 	w.restart(0)
 	w.run(30 * time.Second)
 }
 
 func TestASiblingPushesOnlyToTheDeviceThatTheFirstKeeperCannotReach(t *testing.T) {
 	t.Parallel()
-	for _, outcome := range []push.Outcome{push.Later, push.Unanswered, push.Refused} {
+	for _, result := range []push.Result{{Outcome: push.Later}, {Outcome: push.Later, Wait: time.Second}, {Outcome: push.Unanswered}, {Outcome: push.Refused}} {
 		w := newPushWorld(t)
 		cat := w.attached(1)
 		must(0, cat.subscribe("cat"))
 		cat.phone.Sleep(w.now)
-		w.refuseFirstSeat("bob", outcome)
+		w.refuseFirstSeat("bob", result)
 		w.pushedWithin(7*time.Second, w.ann.keep("news"))
 		if w.run(10 * time.Second); len(w.taken["cat"]) != 1 {
 			t.Errorf("Cat, whose service works, has got %v", w.taken["cat"])
@@ -47,10 +47,24 @@ func TestASiblingPushesOnlyToTheDeviceThatTheFirstKeeperCannotReach(t *testing.T
 	}
 }
 
+func TestASiblingPushesWhatASlowSubscriptionIsOwed(t *testing.T) {
+	t.Parallel()
+	w := newPushWorld(t)
+	must(0, w.bob.subscribe(""))
+	w.refuseFirstSeat("bob", push.Result{Outcome: push.Later})
+	w.bob.phone.cutOff = true
+	w.bob.Subscribe(w.now, push.Target{Endpoint: "bob"}, func(error) {})
+	w.run(time.Second)
+	id := w.ann.keep("news")
+	w.run(10 * time.Second)
+	w.bob.phone.cutOff = false
+	w.pushedWithin(30*time.Second, id)
+}
+
 func TestASiblingPushesMentionsBesideAKeeperThatIsRefused(t *testing.T) {
 	t.Parallel()
 	w := newMentionWorld(t)
-	w.refuseFirstSeat(bobsMentions, push.Refused)
+	w.refuseFirstSeat(bobsMentions, push.Result{Outcome: push.Refused})
 	first := w.mentionBob()
 	for range 3 {
 		w.run(5 * time.Second)

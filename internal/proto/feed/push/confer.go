@@ -63,6 +63,8 @@ type conferring struct {
 	named []wire.ID
 	// laggingSince is since when the log has been longer than that, with no sibling at work.
 	laggingSince mono.Time
+	// Until watchUntil it asks its siblings although the log has not grown.
+	watchUntil mono.Time
 }
 
 type sibling struct {
@@ -76,6 +78,8 @@ type sibling struct {
 	expired uint64
 	// copied is true once this keeper has had all its rows, and alike while their tables are known to be the same.
 	copied, alike bool
+	// takesStuck is true if its last question has said that it stands in for stuck rows.
+	takesStuck bool
 }
 
 func appendSized(b, data []byte) []byte {
@@ -120,7 +124,7 @@ func (p *Pusher) tickConference(now mono.Time) {
 		switch at := s.askedAt.Add(pause); {
 		case s.cancel != nil:
 			p.tickBy(s.askedAt.Add(callLife))
-		case seat == own || s.alike && !lagging:
+		case seat == own || s.alike && !lagging && now >= p.watchUntil:
 		case now < at:
 			p.tickBy(at)
 		default:
@@ -318,6 +322,7 @@ func (p *Pusher) Confer(now mono.Time, seat int, question []byte) []byte {
 	theirs, heads := r.Uint64(), r.IDs(nil, 1<<14)
 	theirs, of := widest(theirs, &r)
 	takesStuck := r.Byte() == 1
+	p.siblings[seat].takesStuck = takesStuck
 	at, alike := p.stageWith(now, heads, takesStuck), theirs == p.table.digest(of)
 	answer := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(at)}, p.table.digest(latestRows)), p.table.digest(allRows))
 	if at == pushed && len(p.table.rows) > 0 {

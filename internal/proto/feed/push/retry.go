@@ -18,8 +18,9 @@ const (
 
 // backoff is the state of one endpoint. The zero value is that of one which works.
 type backoff struct {
-	// spared is true if the service's last answer has asked for a wait, which it would ask of a sibling too.
-	failing, spared bool
+	failing bool
+	// sparedUntil is the end of a wait that the service has asked for, and would ask of a sibling too.
+	sparedUntil mono.Time
 	// lane is the one for its next try.
 	lane laneID
 	// It has been failing since failedAt. The next try is at retryAt, and news cannot bring that before notBefore.
@@ -28,7 +29,7 @@ type backoff struct {
 
 // stuck reports whether the endpoint has failed for so long that a sibling should try it. Only this keeper may be refused, or lack a route.
 func (b *backoff) stuck(now mono.Time) bool {
-	return b.failing && !b.spared && now.Sub(b.failedAt) >= stepIn
+	return b.failing && now >= b.sparedUntil && now.Sub(b.failedAt) >= stepIn
 }
 
 type retrying struct {
@@ -50,7 +51,9 @@ func (p *Pusher) putOff(now mono.Time, row *subscriber, result Result) {
 		row.lane = retryLane
 	}
 	wait := min(result.Wait, longestWait)
-	if row.spared = wait > 0; !row.spared {
+	if wait >= stepIn { // a shorter one is over before a sibling posts
+		row.sparedUntil = now.Add(wait)
+	} else if wait == 0 {
 		p.outAt, p.reached = min(p.outAt, now), p.reached && result.Outcome != Unanswered
 	}
 	if result.Outcome == Refused {

@@ -2,6 +2,7 @@ package push
 
 import (
 	"encoding/binary"
+	"time"
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
@@ -10,6 +11,9 @@ import (
 
 // One push service may fail for one keeper while the others work. That keeper then names the subscribers that it cannot reach, and
 // a sibling pushes to those alone. If the sibling pushed to all, one dead endpoint would have every member pushed three times.
+
+// watchFor is how long the siblings ask about a push that is owed with no news, as after a pause.
+const watchFor = 30 * time.Second
 
 // stuckRows returns the hashes of the rows that a sibling should push to.
 func (p *Pusher) stuckRows(now mono.Time) (hashes []byte) {
@@ -26,12 +30,12 @@ func (p *Pusher) standsInFor(now mono.Time, seat int) bool {
 	own, acts := p.channel.Seat()
 	before := (own + fleet.Seats - 1) % fleet.Seats
 	between := &p.siblings[before]
-	return !acts && (seat == before || between.stage == lacking || now.Sub(between.heardAt) >= stepIn)
+	return !acts && (seat == before || !between.takesStuck || between.stage == lacking || now.Sub(between.heardAt) >= stepIn)
 }
 
 // standIn pushes the news up to an end of the log to the rows that a sibling has named.
 func (p *Pusher) standIn(now mono.Time, seat int, r *wire.Reader, end uint64) {
-	if end <= p.covered || !p.standsInFor(now, seat) || p.barred(now) {
+	if !p.standsInFor(now, seat) || p.barred(now) {
 		return
 	}
 	stuck, fresh := map[uint64]bool{}, p.noticed < end
@@ -39,14 +43,11 @@ func (p *Pusher) standIn(now mono.Time, seat int, r *wire.Reader, end uint64) {
 		stuck[r.Uint64()] = true
 	}
 	if fresh {
-		p.notices, p.noticed = p.gather(now, p.covered, end), end
+		p.notices, p.noticed = p.gather(now, 0, end), end
 	}
 	for _, row := range p.table.rows {
 		if !stuck[row.hash] || row.queued && !fresh {
 			continue
-		}
-		if !row.owing() {
-			row.settle(p.covered)
 		}
 		if row.newsAfter(row.served, p.notices) != nil {
 			p.enqueue(now, row, &p.queues[mainLane])

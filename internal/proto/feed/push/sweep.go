@@ -114,7 +114,11 @@ func (p *Pusher) enqueue(now mono.Time, row *subscriber, list *[]*subscriber) {
 // catchUp pushes to a target that the siblings may have had while this keeper passed over news.
 func (p *Pusher) catchUp(now mono.Time, row *subscriber) {
 	end := min(p.covered, p.channel.End())
-	if _, acts := p.channel.Seat(); !acts || end == 0 || p.channel.Wall().Add(-p.age(now, end)).UnixMilli() < row.since {
+	if end == 0 || p.channel.Wall().Add(-p.age(now, end)).UnixMilli() < row.since {
+		return
+	}
+	if _, acts := p.channel.Seat(); !acts {
+		p.watchUntil = now.Add(watchFor)
 		return
 	}
 	if p.noticed < end {
