@@ -49,6 +49,7 @@ func (n *Node) openFolder() (err error) {
 func (n *Node) resumeChannel(files folder.Files) *Channel {
 	files.Settings.Restored = files.Settings.Restored || n.journalLost
 	c := n.openChannel(files)
+	c.rejoinsUntil = n.now.Add(longestRejoin)
 	if c.settings.Departing {
 		n.departing = append(n.departing, c)
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
@@ -25,12 +24,6 @@ func (c *Channel) trailsPhones(now mono.Time) bool {
 	return phoneCarries && !packs && c.phase() != phaseLive
 }
 
-// rejoins reports whether the seat is to pack nothing yet for that reason.
-func (c *Channel) rejoins(now mono.Time) bool {
-	if !c.trailsPhones(now) {
-		c.rejoinedAt = 0
-		return false
-	}
-	c.rejoinedAt = cmp.Or(c.rejoinedAt, now)
-	return now.Sub(c.rejoinedAt) < longestRejoin
-}
+// rejoins reports whether the seat is to pack nothing yet for that reason. That is only after a restart, since authors that
+// return to a healthy fleet with long outboxes may elect a carrier too.
+func (c *Channel) rejoins(now mono.Time) bool { return now < c.rejoinsUntil && c.trailsPhones(now) }

@@ -153,3 +153,26 @@ func TestSeatsThatLackOnlyAnOutboxGoOnPacking(t *testing.T) {
 		t.Errorf("a message takes %v", wait)
 	}
 }
+
+// To seats that have only been out of reach, the mesh looks like authors that have elected a carrier for their outboxes.
+func TestSeatsThatHaveNotRestartedKeepWhatTheyAreBrought(t *testing.T) {
+	t.Parallel()
+	w, _, members := busyCrowd(t)
+	sleeper, members := members[0], members[1:]
+	sleeper.phone.Sleep(w.now)
+	longest := 0
+	w.drop(func(p packet) bool {
+		from, to := w.isKeeper(p)
+		return from != to && p.from != sleeper.phone.addr && (longest == 0 || to && len(p.data) > longest)
+	})
+	w.stream(5*time.Second, members, nil)
+	longest = 400
+	w.stream(2*time.Second, members, nil)
+	sleeper.phone.Wake(w.now)
+	chatter := func() { sleeper.send("late") }
+	w.stream(time.Second, members, chatter)
+	id := sleeper.send("last")
+	if w.stream(500*time.Millisecond, members, chatter); !sleeper.Kept(id) {
+		t.Error("the message is not kept")
+	}
+}
