@@ -5,3 +5,4 @@
 - **Fix.** The report goes to the keeper that pushes, and opens a session unless the channel is busy. The keeper holds the reported heads until it has them, and then checks whether they cover its log.
 - **Tests.** `TestAMessageThatALinkedPhoneHasReadIsNotPushed`, and the case `pushes/read_message_is_not_pushed_again`.
 - **Left.** A keeper that the phone does not watch pushes at once, so one push can cross the report. The report then ends the reminders. A report that is under way when the node sleeps is not repeated.
+- **A tester of the fix** found that the keeper which took over in a rolling restart pushed the message again, since only one had been told. The report now goes to all that have a session: `TestAMessageThatWasReadIsNotPushedByTheKeeperThatTakesOver`, and the case `pushes/message_read_in_open_app_is_not_pushed_again`.

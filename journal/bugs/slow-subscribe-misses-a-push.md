@@ -5,3 +5,4 @@
 - **Fix.** A slow call tries once more with the time at which it began, by the keeper's clock, and says how long it has waited. An owed subscription goes on while the node sleeps.
 - **A wrong guess.** The first form kept the new date and sent the wait beside it. A keeper that learnt the subscription from a sibling did not get the wait, and it was the one that pushed.
 - **Tests.** `TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile`, and the case `subscriptions/slow_subscribe_misses_no_push`. The judge now says for each missed push whether `Subscribe` had returned, and still counts it.
+- **A tester of the fix** found that a sleeping node then polled for ever, in a paused channel or at a fleet that had lost the channel. It now stops in both: `TestASleeperDoesNotGoOnSubscribingToAPausedChannel`, and the case `subscriptions/sleeper_falls_silent_when_its_fleet_has_lost_the_channel`.

@@ -153,6 +153,39 @@ func TestAMessageThatALinkedPhoneHasReadIsNotPushed(t *testing.T) {
 	}
 }
 
+func TestAMessageThatWasReadIsNotPushedByTheKeeperThatTakesOver(t *testing.T) {
+	t.Parallel()
+	w := newPushWorld(t)
+	w.bob.phone.Wake(w.now)
+	w.run(15 * time.Second) // it ends its first join
+	w.bob.phone.Sleep(w.now)
+	w.bob.phone.Wake(w.now)
+	w.run(time.Second)
+	id := w.ann.keep("live")
+	w.within(time.Second, "the message", func() bool { return w.bob.Holds(id) })
+	w.bob.AppHasRead(w.now, w.bob.End())
+	w.run(3 * time.Second)
+	w.bob.phone.Sleep(w.now)
+	w.seats[0].Node = nil
+	w.expect()
+}
+
+func TestASleeperDoesNotGoOnSubscribingToAPausedChannel(t *testing.T) {
+	t.Parallel()
+	w := newPushWorld(t)
+	w.bob.SetPaused(w.now, true)
+	w.run(5 * time.Second)
+	w.hold = func(p packet) bool { return p.from == w.bob.phone.addr }
+	stop := w.bob.Subscribe(w.now, push.Target{Endpoint: "new"}, func(error) {})
+	w.run(5 * time.Second)
+	stop()
+	w.run(time.Minute)
+	sent := len(w.held)
+	if w.run(time.Minute); len(w.held) > sent {
+		t.Errorf("the sleeper has sent %d packets in its second minute", len(w.held)-sent)
+	}
+}
+
 // marking notes for each push whether it is one that the device can do without.
 type marking struct {
 	*gateway

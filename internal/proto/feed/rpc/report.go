@@ -110,17 +110,21 @@ func (v *Client) tickReport(now mono.Time) {
 	case now < v.readAt:
 		v.tickBy(v.readAt)
 	default:
-		for seat := range v.keepers {
-			// The first that is alive pushes. In a busy channel the next message would undo the report, so it is not worth a session.
-			if v.streams && !v.connected(seat) {
-				continue
-			}
-			v.report(now, seat, v.read)
-			if !v.failing(seat) {
-				break
-			}
-		}
+		v.reportRead(now)
 		v.read, v.readAt = nil, now.Add(reportGap)
+	}
+}
+
+// reportRead tells the first keeper that is alive, which pushes, and the others that have a session, which may take over.
+// In a busy channel the next message would undo the report, so it is worth one call, and no new session.
+func (v *Client) reportRead(now mono.Time) {
+	told := false
+	for seat := range v.keepers {
+		if v.streams && told || (v.streams || told) && !v.connected(seat) {
+			continue
+		}
+		v.report(now, seat, v.read)
+		told = told || !v.failing(seat)
 	}
 }
 

@@ -76,6 +76,9 @@ func (v *Client) Known(unsent func(wire.ID) *wire.Message) []wire.ID {
 // Stuck reports whether the keepers do not take a subscription for now.
 func (e *QuorumCall) Stuck() bool { return e.stuck }
 
+// Unticketed reports whether the keepers have been answering that they do not have the channel.
+func (e *QuorumCall) Unticketed() bool { return e.stuck && e.count(fleet.NoTicket) >= fleet.Quorum }
+
 // Recalled returns the marked target that the keepers have in place of the one that was to be amended, if they have one.
 // It is the latest that two of them know, so the device has not replaced it.
 func (e *QuorumCall) Recalled() (push.Target, bool) {

@@ -170,7 +170,7 @@ func (g *Client) resumes() bool {
 
 // lacksPushes reports whether the keepers push less than the member wants.
 func (g *Client) lacksPushes() bool {
-	return g.resumes() || g.wantsPushes() && g.config.Settings.Fleet.Pending
+	return g.resumes() || g.wantsPushes() && !g.mutes() && g.config.Settings.Fleet.Pending
 }
 
 // mayOffer reports whether the wish is on disk, or is an end.
@@ -234,6 +234,7 @@ func (g *Client) TickSubscription() {
 	if s.muted != g.mutes() {
 		g.stopOffering()
 	}
+	s.urgent = s.urgent && (s.quorumCall == nil || !s.quorumCall.Unticketed()) // only a member that is awake can mend that
 	switch self := g.config.Self; {
 	case g.mustPart():
 		g.Part()
