@@ -103,7 +103,7 @@ func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 	if messages = v.outbox.Unkept(bytes); v.held.HoldsForStart() {
 		return nil, false
 	} else if len(messages) > 0 {
-		messages = v.withRestOfPack(messages)
+		messages = v.withRestOfPack(messages, bytes/4)
 		return messages, len(v.Peers()) > 0 && !v.fed && (len(messages) > 1 || v.election.Working(v.Now()))
 	}
 	if b := v.fleetClient.NextUnkept(); b != nil {
@@ -118,9 +118,10 @@ func (v *visited) Unkept(bytes int) (messages []*wire.Bundle, spreading bool) {
 }
 
 // withRestOfPack extends unkept messages to the end of the bundle that holds the last, so that no two deposits share a bundle.
-func (v *visited) withRestOfPack(messages []*wire.Bundle) []*wire.Bundle {
+// It does not if that bundle has over longest bytes.
+func (v *visited) withRestOfPack(messages []*wire.Bundle, longest int) []*wire.Bundle {
 	pack := v.OwnPack(messages[len(messages)-1].ID)
-	if pack == nil {
+	if pack == nil || len(pack.Raw) > longest {
 		return messages
 	}
 	all, end := v.outbox.Unkept(math.MaxInt), len(messages)

@@ -296,10 +296,8 @@ func (v *Client) supply(d *deposit, share *share) (p page) {
 	if len(share.lacks) == 0 || slices.Contains(share.lacks, d.last().ID) {
 		var last *wire.Bundle
 		for _, b := range d.messages {
-			if share.alone {
-				p.add(b)
-			} else if last == nil || last.Find(b.ID) == nil {
-				last = cmp.Or(v.member.OwnPack(b.ID), b)
+			if last == nil || last.Find(b.ID) == nil {
+				last = cmp.Or(v.packFor(share, b.ID), b)
 				p.add(last)
 			}
 		}
@@ -307,7 +305,7 @@ func (v *Client) supply(d *deposit, share *share) (p page) {
 	// Of a lower branch it is sent ever more, so that a long one takes few round trips.
 	queue := slices.Clone(share.lacks)
 	for i := 0; i < len(queue) && i < len(share.lacks)+share.ancestors && !p.full(); i++ {
-		if b := cmp.Or(v.member.OwnPack(queue[i]), v.member.Bundle(queue[i])); p.add(b) {
+		if b := cmp.Or(v.packFor(share, queue[i]), v.member.Bundle(queue[i])); p.add(b) {
 			queue = append(queue, b.Parents...)
 		}
 	}
@@ -316,4 +314,13 @@ func (v *Client) supply(d *deposit, share *share) (p page) {
 	}
 	slices.SortFunc(p.bundles, func(a, b *wire.Bundle) int { return a.ID.Compare(b.ID) })
 	return p
+}
+
+// packFor returns the bundle in which a keeper is to get one of the member's messages, or nil if that goes alone. On a thin line all
+// do, since a short wake may end before the first bundle has arrived, and nothing would be confirmed.
+func (v *Client) packFor(share *share, message wire.ID) *wire.Bundle {
+	if share.alone || v.uploads.small > 0 {
+		return nil
+	}
+	return v.member.OwnPack(message)
 }
