@@ -28,6 +28,8 @@ const (
 )
 
 type mirroring struct {
+	// Leaf is true for a member that would rather follow a keeper, even if the fleet has no room for others.
+	Leaf bool
 	// mirrors holds them in the reader's order of preference. It stays with chosen, unless that is nil, for as long as that serves.
 	mirrors []*holder
 	chosen  *holder
