@@ -32,7 +32,9 @@ type recordCites struct {
 	height uint64
 	// hash is the ShortHash of its ID, and bytes its length.
 	hash, bytes uint32
+	// Only a thorough repair goes on to the records in others.
 	cites
+	others []store.Cursor
 }
 
 // cites says where the log has what a bundle cites.
@@ -57,17 +59,37 @@ func (m *citeMemory) recall(at store.Cursor) (r recordCites, work int, found boo
 	if b == nil {
 		return r, lookUpWork, false
 	}
-	// The other cites of a packed bundle usually lie inside the ancestors of its parents.
-	ids := slices.Clone(b.Parents)
-	for i := range b.Omitted {
-		ids = append(ids, b.Omitted[i].ID)
+	near, others := splitCites(b)
+	r = recordCites{height: b.ID.Height, hash: ShortHash(b.ID), bytes: uint32(len(b.Raw)), cites: m.locate(near)}
+	for _, id := range others {
+		if cited, logged := m.log.Locate(id); logged && !slices.Contains(r.others, cited) {
+			r.others = append(r.others, cited)
+		}
 	}
-	r = recordCites{height: b.ID.Height, hash: ShortHash(b.ID), bytes: uint32(len(b.Raw)), cites: m.locate(ids)}
 	if m.records == nil || m.size > maxRemembered {
 		m.records, m.size = map[store.Cursor]recordCites{}, 0
 	}
-	m.records[at], m.size = r, m.size+1+len(r.records)+len(r.enclosed)
-	return r, len(b.Raw) + lookUpWork*(1+len(ids)), true
+	m.records[at], m.size = r, m.size+1+len(r.records)+len(r.enclosed)+len(r.others)
+	return r, len(b.Raw) + lookUpWork*(1+len(b.Cites)), true
+}
+
+// splitCites sets apart the cites that only the messages of a carrier's bundle have. Those usually lie inside the ancestors of
+// its parents, and a sleeper's are far back. An author that packs its own messages names no heads as parents.
+func splitCites(b *wire.Bundle) (near, others []wire.ID) {
+	if byPublisher(b) && len(b.Messages) > 0 {
+		return b.Cites, nil
+	}
+	near = slices.Clone(b.Parents)
+	for i := range b.Omitted {
+		near = append(near, b.Omitted[i].ID)
+	}
+	near = ascending(near)
+	return near, slices.DeleteFunc(slices.Clone(b.Cites), func(id wire.ID) bool { return among(near, id) })
+}
+
+// byPublisher reports whether the publisher of b has written all of its messages.
+func byPublisher(b *wire.Bundle) bool {
+	return !slices.ContainsFunc(b.Messages, func(m wire.Message) bool { return m.Author != b.Publisher })
 }
 
 // locate leaves out the IDs that the log lacks.

@@ -63,7 +63,7 @@ func TestAPartialBundleCountsOnlyForTheSameForm(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	ids := []wire.ID{{Height: 1}, {Height: 7}}
 	f.Add(new(Request).Append(nil))
-	f.Add((&Request{ids, 7, 2, ids[0], []uint32{9}, ids, ids, 3, true, true, true, 77, Partial{ids[1], 5, 6}, session.Claim{Priority: session.Awaited, Age: time.Minute}}).Append(nil))
+	f.Add((&Request{ids, 7, 2, ids[0], []uint32{9}, ids, ids, true, 3, true, true, true, 77, Partial{ids[1], 5, 6}, session.Claim{Priority: session.Awaited, Age: time.Minute}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
 		q := ReadRequest(&r)

@@ -39,7 +39,7 @@ func (r *Reader) positionFor(d *read, gaps []wire.ID) Request {
 	}
 	switch {
 	case d.repairs:
-		q.Landmarks = r.landmarks(gaps[at].Height)
+		q.Landmarks, q.Thorough = r.landmarks(gaps[at].Height), r.repairsInARow > 0
 	case r.Switched || h.mirror && r.last != nil && r.last != h:
 		q.Landmarks = r.landmarks(q.Top)
 	}
@@ -97,6 +97,5 @@ func (r *Reader) highest() []wire.ID {
 // wrote reports whether id holds only messages of this node's key. Where a keeper has logged that says nothing of what else the member has.
 func (r *Reader) wrote(id wire.ID) bool {
 	b := r.config.Member.Bundle(id)
-	byOther := func(m wire.Message) bool { return m.Author != r.config.Self }
-	return b != nil && b.Publisher == r.config.Self && !slices.ContainsFunc(b.Messages, byOther)
+	return b != nil && b.Publisher == r.config.Self && byPublisher(b)
 }

@@ -43,6 +43,8 @@ type read struct {
 	// The member has taken all that the server sends under the height reached. Ended is true once it has taken a frameEnd.
 	reached uint64
 	ended   bool
+	// barren counts the bytes that the member has taken since they last added to its log.
+	barren int
 	// position is the last that the member has taken, or zero.
 	position wire.ID
 	// flows is true once bytes have come, and full once the holder has turned the reader away. It last got to the end at atEndAt.

@@ -10,6 +10,7 @@ import (
 
 const (
 	// A repair also finds what the first lookAhead bytes of the read will wait for. The reader sees only a few of those gaps at a time.
+	// A thorough repair looks ahead as far as its reach.
 	lookAhead = 512 << 10
 	// To prove that the reader has a record, a repair goes through up to reach bytes of the log. One that lies further back is usually
 	// a sleeper's old cite, which the reader has. Otherwise the reader names it next. A distance of nearRecords is not measured.
@@ -25,6 +26,8 @@ const (
 type repair struct {
 	memory *citeMemory
 	floor  uint64
+	// thorough is that of the request.
+	thorough bool
 	// The read begins at start. The records from ahead on have yet to join the lacking ones, as long as aheadBytes is above 0.
 	start, ahead store.Cursor
 	aheadBytes   int
@@ -85,7 +88,10 @@ func (f *frontier) pop() store.Cursor {
 
 // newRepair returns the repair for a read that begins at start.
 func newRepair(memory *citeMemory, q *Request, start store.Cursor) *repair {
-	r := &repair{memory: memory, floor: q.Floor, start: start, ahead: start, aheadBytes: lookAhead, seen: map[wire.ID]bool{}}
+	r := &repair{memory: memory, floor: q.Floor, thorough: q.Thorough, start: start, ahead: start, aheadBytes: lookAhead, seen: map[wire.ID]bool{}}
+	if q.Thorough {
+		r.aheadBytes = reach
+	}
 	for _, id := range q.Wanted {
 		if at, logged := memory.log.Locate(id); logged && at < start && id.Height >= q.Floor {
 			r.wanted = append(r.wanted, located{at, id.Height})
@@ -153,6 +159,11 @@ func (r *repair) visitLacked(at store.Cursor) (work int) {
 	}
 	for _, message := range record.enclosed {
 		r.lacked.add(message.at)
+	}
+	if r.thorough {
+		for _, cited := range record.others {
+			r.lacked.add(cited)
+		}
 	}
 	return work
 }

@@ -269,3 +269,26 @@ func TestAHolderThatIsBehindDoesNotSendWhatItCatchesUpOn(t *testing.T) {
 	log.add(slices.Concat(history[10:100], wanted, history[100:], late))
 	expect(t, drain(t, p), wanted, history[200-lookBack:199], history[200:], late)
 }
+
+// The parents of a packed bundle need not lead to all that its messages cite.
+func TestARepairFollowsTheCitesOfPackedMessages(t *testing.T) {
+	carrier := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+	for publisher, thorough := range map[*ed25519.PrivateKey]bool{&testKey: false, &carrier: true} {
+		history, branch := chainOf(0, 50, 100), chainOf(1, 11, 100)
+		packed := []*wire.Bundle{wire.NewPacked(wire.ChannelID{}, *publisher, nil, []*wire.Message{&branch[10].Messages[0]})}
+		has := []wire.ID{lastOf(history)}
+		q := Request{Top: 50, Recent: has, Landmarks: has, Wanted: idsOf(packed), Thorough: thorough}
+		expect(t, drain(t, planned(&citeMemory{log: logOf(branch[:10], packed, history)}, q)), branch[:10], packed)
+	}
+}
+
+// The first of the passed branches that the read cites comes late in it.
+func TestAThoroughRepairFindsWhatAllOfTheReadWaitsFor(t *testing.T) {
+	log, branch, q := passedBranch()
+	news := chainOf(0, 2*lookAhead/10_000, 10_000, q.Recent[0])
+	merge := chainOf(0, 1, 100, lastOf(news), lastOf(branch))
+	log.add(slices.Concat(news, merge))
+	q.Wanted, q.Thorough = idsOf(merge), true
+	asked := wire.NewReader(q.Append(nil))
+	expect(t, drain(t, planned(&citeMemory{log: log}, ReadRequest(&asked))), branch, news, merge)
+}

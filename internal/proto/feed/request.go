@@ -15,7 +15,7 @@ const (
 	maxWanted, maxLandmarks = 256, 256
 )
 
-const flagOnce, flagGuided, flagFrugal, flagAwaited = 1, 8, 16, 32
+const flagOnce, flagGuided, flagFrugal, flagAwaited, flagThorough = 1, 8, 16, 32, 64
 
 // longestAge bounds the age in a request, which is in seconds.
 const longestAge = time.Hour
@@ -38,6 +38,8 @@ type Request struct {
 	// Landmarks holds bundles that the reader has, with their ancestors. If there are any, the server also sends the lacking
 	// ancestors of what is wanted, and of the first records of the read.
 	Landmarks []wire.ID
+	// Thorough is true if a repair has just left gaps. The server then spends more on finding all that is lacking.
+	Thorough bool
 	// Ancestors is how many to send of the wanted IDs under Floor. The reader has no landmarks there.
 	Ancestors int
 	// Once is true if the stream is to end with the log, and not to stand.
@@ -84,6 +86,7 @@ func (q *Request) Append(b []byte) []byte {
 	}
 	b = wire.AppendIDs(wire.AppendIDs(b, q.Wanted), q.Landmarks)
 	flags := flagIf(q.Once, flagOnce) | flagIf(q.Guided, flagGuided) | flagIf(q.Frugal, flagFrugal) | flagIf(q.Claim.Priority > session.Routine, flagAwaited)
+	flags |= flagIf(q.Thorough, flagThorough)
 	b = appendOptional(binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Ancestors)), flags), q.Partial.ID)
 	if q.Partial.ID != (wire.ID{}) {
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, uint64(q.Partial.Length)), q.Partial.Sum)
@@ -104,7 +107,7 @@ func ReadRequest(r *wire.Reader) Request {
 	q.Ancestors = r.Count(maxAncestors)
 	flags := r.Uvarint()
 	q.Once, q.Guided, q.Frugal, q.Partial.ID = flags&flagOnce != 0, flags&flagGuided != 0, flags&flagFrugal != 0, readOptional(r)
-	if q.Partial.ID != (wire.ID{}) {
+	if q.Thorough = flags&flagThorough != 0; q.Partial.ID != (wire.ID{}) {
 		q.Partial.Length, q.Partial.Sum = r.Count(wire.MaxBundle), r.Uint32()
 	}
 	if q.Through = r.Height(); r.Len() > 0 {

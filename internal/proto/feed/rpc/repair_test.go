@@ -64,3 +64,29 @@ func TestAReadGoesOnBesideGapsThatItHasNotCaused(t *testing.T) {
 		t.Errorf("Bob has logged %d bytes of the backlog, and was sent %d", bob.logged, sent)
 	}
 }
+
+// Bob has parked more of one branch than a request can list, behind a hole of the keepers. So the repair of another branch repeats
+// parked messages. Meanwhile his neighbours bring him a third from the top down, which makes a new gap each time.
+func TestARepairThatAddsToTheLogIsReadToItsEnd(t *testing.T) {
+	w := newWorld(t, 1)
+	bob := w.phone()
+	branches, log := w.offlineBranches(3, 3000, 100)
+	own, holed, lacking := branches[0], branches[1], branches[2]
+	for _, k := range w.keepers {
+		for _, b := range slices.DeleteFunc(slices.Clone(log), func(b *wire.Bundle) bool { return b == holed[0] }) {
+			_ = k.Append(b)
+		}
+	}
+	give(slices.Concat(own, holed[1:]), bob)
+	give(w.keepers[0].chain(1, 10), w.keepers...)
+	bob.downlink = 200_000
+	bob.look()
+	done := func() bool { return bob.Has(lacking[len(lacking)-1].ID) }
+	for _, b := range slices.Backward(w.sleeper(nil).chain(101, 10)[1:]) {
+		give([]*wire.Bundle{b}, bob)
+		if bob.client.Changed(w.now); w.run(trip, done) {
+			return
+		}
+	}
+	t.Errorf("after 100 round trips Bob has %d of the %d messages", len(bob.log)-len(own), len(lacking))
+}

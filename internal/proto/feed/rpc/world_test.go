@@ -372,6 +372,7 @@ func (n *node) Latest(yield func(wire.ID) bool) {
 	}
 }
 
+func (n *node) Parks(id wire.ID) bool               { return n.Graph.Holds(id) }
 func (n *node) Parked(from, below uint64) []wire.ID { return n.Between(from, below) }
 func (n *node) Partial() (wire.ID, []byte)          { return n.thin.Part.ID, n.thin.Part.Start() }
 func (n *node) SetPartial(id wire.ID, start []byte) { n.thin.Part = folder.PartOf(id, start) }

@@ -23,3 +23,4 @@ func (w *window) BundleAt(at store.Cursor) *wire.Bundle {
 }
 
 func (follower) Incomplete(wire.ID) bool { return false }
+func (follower) Parks(wire.ID) bool      { return false }
