@@ -18,6 +18,7 @@ The queue at the helpers' uplinks shrinks the reader's one window. The reader ta
 | Judge the slices, unless the line is full | Wrong guess. It left the small test at 230 s, since the helpers' queue is what looks like a full line. |
 | End the slices if they bring too little, and begin anew after a refusal | 9 to 21 s in the small test. But each try drops the slices that wait, and short wakes on a thin line fell under 60% of that line. |
 | **Ask a keeper beside the slices, and end them when it sends** | Kept. 9 to 11 s, and a refusal loses nothing. |
+| Judge slices that clearly beat the keeper only every 24 s, and keep the helpers over a return | Kept. Beside keepers of 40 KB a second, each return cost seconds: a catch-up took 24.5 s before any of these rules, 32 to 33 s without this one, and 27 to 28.5 s with it. |
 | End the slices at their first gap | It changed no figure once the slices were judged by their rate, so it is not in. |
 | Give slices to keepers whose heads are old | Taken out again. Each phone then opened a session with all 20 mirrors of its guide, and the median share of the line in a short run of the tripled peak fell from 0.34 to 0.24. |
 | Read from more helpers at once after poor slices | Kept. With busy keepers and helpers of 30 KB a second, a backlog took 74 s without it and 34 s with it, if it widened after the first 3 s. That cost short wakes on a thin line 14%, so it widens after 6 s. |
@@ -39,6 +40,8 @@ In `peak-asleep-three` with 600 phones, keepers of 30 Mbit/s and 120 s of load, 
 | A full line is remembered | 1,843 and 1,683 |
 | Only if it then carries over half of its best rate | 1,642 and 1,442 |
 
+Those runs remembered a full line for 2 s. One second is enough for both scenarios below, and takes 0.6 s off the catch-up beside thin keepers.
+
 ## Results
 
 | p99 wait on seeds 1 to 4, s | Before | With these rules | With cheaper repairs of gaps too |
@@ -46,5 +49,6 @@ In `peak-asleep-three` with 600 phones, keepers of 30 Mbit/s and 120 s of load, 
 | `thin-readers-turn-to-helpers` | 98 / 45 / 1.8 / 1.6 | 1.9 / 1.7 / 1.9 / 1.6 | |
 | `slices-do-not-fit` | 43 / 70 / 60 / 44 | 21 / 62 / 29 / 20 | 18 / 17 / 17 / 17 |
 
+On the fresh seeds 11 to 14 the final code has 2.1 / 1.9 / 1.7 / 1.8 s and 18 / 17 / 17 / 22 s, and keeps every promise.
 The second seed's 62 s was a repair that crawled at a keeper. The oracle has 67 s there.
 In `packer-over-the-limit`, with one chain and cheap repairs, these rules take the p99 from 7.3 / 0.40 / 2.9 / 0.38 s to 2.8 / 0.39 / 0.40 / 0.34 s.

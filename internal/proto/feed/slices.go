@@ -153,8 +153,7 @@ func (r *Reader) tickSlices(now mono.Time) {
 		return
 	}
 	if r.read != nil && r.read.flows {
-		r.trial.returns++
-		r.endSlices()
+		r.returnToKeeper(now)
 		return
 	}
 	r.judgeSlices(now)

@@ -16,7 +16,7 @@ const (
 	// A line is congested while its cells wait for over longQueue, and has room while they wait for under shortQueue.
 	longQueue, shortQueue = 100 * time.Millisecond, 10 * time.Millisecond
 	// A line that was full counts as such for fullMemory, or for fullTrips round trips if that is longer.
-	fullMemory, fullTrips = 2 * time.Second, 16
+	fullMemory, fullTrips = time.Second, 10
 	// A keeper's read is slow if it brings under ampleRate bytes a second on a line with room, and has over slowRest to go.
 	ampleRate, slowRest = 1 << 20, time.Second
 )
@@ -47,8 +47,10 @@ func (r *Reader) congested(now mono.Time) bool { return r.config.Sessions.Line(n
 func (r *Reader) hasQueue(now mono.Time) bool { return r.config.Sessions.Line(now).Queue >= shortQueue }
 
 // lineIsFull reports whether the line limits the reads. The window empties its queue every few seconds, and after each overflow.
+// A queue from the time of slices does not count, since it may have stood at the helpers' uplinks.
 func (r *Reader) lineIsFull(now mono.Time) bool {
-	return r.hasQueue(now) || now.Sub(r.config.Sessions.Line(now).FullAt) < max(fullMemory, fullTrips*r.config.Sessions.Trip())
+	fullAt := r.config.Sessions.Line(now).FullAt
+	return r.hasQueue(now) || fullAt > r.trial.returnedAt && now.Sub(fullAt) < max(fullMemory, fullTrips*r.config.Sessions.Trip())
 }
 
 // isSlow reports whether a keeper has admitted the read, and gives it too small a share of its budget. A long read then has far to

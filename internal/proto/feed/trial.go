@@ -14,6 +14,8 @@ import (
 const (
 	// Slices are judged over trialSlices times the time of one. That doubles with each return to a keeper, up to maxTrialDoublings times.
 	trialSlices, maxTrialDoublings = 5, 3
+	// Slices that bring clearGain times what a keeper did have the longest trial at once.
+	clearGain = 1.5
 	// A keeper gives each reader that it admits enoughRate bytes a second.
 	enoughRate = 512 << 10
 	// After slices that were worse than one keeper, only refusals begin new ones for firstSlicePause. That doubles up to longestSlicePause.
@@ -27,8 +29,9 @@ type trial struct {
 	// The member has been handed so many bytes of slices since that time.
 	handed int
 	since  mono.Time
-	// misses counts the times that they have brought too little, and returns those that a keeper then took over.
+	// misses counts the times that they have brought too little, and returns those that a keeper then took over, last at returnedAt.
 	misses, returns int
+	returnedAt      mono.Time
 	// Until pausedUntil the reader stays with a keeper that serves it, however slowly. The last such pause was that long.
 	pausedUntil mono.Time
 	pause       time.Duration
@@ -50,10 +53,13 @@ func (r *Reader) beginTrial(now mono.Time) {
 func (r *Reader) judgeSlices(now mono.Time) {
 	t := &r.trial
 	took := now.Sub(t.since)
-	if took < trialSlices*r.sliceTime()<<min(t.returns, maxTrialDoublings) {
+	rate, doublings := float64(t.handed)/max(took, time.Millisecond).Seconds(), min(t.returns, maxTrialDoublings)
+	if t.replaced >= leastRate && rate > clearGain*t.replaced {
+		doublings = maxTrialDoublings
+	}
+	if took < trialSlices*r.sliceTime()<<doublings {
 		return
 	}
-	rate := float64(t.handed) / took.Seconds()
 	t.handed, t.since = 0, now
 	// A queue does not show that the reader's own line is the limit, since it may stand at the helpers' uplinks.
 	if r.Late || r.Contended || r.config.Intake.queued > batchBytes || rate >= max(t.replaced, enoughRate) {
@@ -79,6 +85,16 @@ func (r *Reader) keeperToTry(now mono.Time) (next *holder) {
 		}
 	}
 	return next
+}
+
+// returnToKeeper ends the slices. The helpers count as new offers, so the reader can go on with them at once if that keeper is slow.
+func (r *Reader) returnToKeeper(now mono.Time) {
+	helpers := r.helpers
+	r.endSlices()
+	r.helpers, r.trial.returns, r.trial.returnedAt = helpers, r.trial.returns+1, now
+	for _, h := range helpers {
+		h.offeredAt, h.openedAt = now, 0
+	}
 }
 
 func (r *Reader) pauseSlicing(now mono.Time) {

@@ -87,6 +87,21 @@ func TestSlicesThatDoNotFitGiveWayToASlowKeeper(t *testing.T) {
 	}
 }
 
+func TestHelpersKeepAReaderWhoseKeepersAreThin(t *testing.T) {
+	for _, busyFor := range []time.Duration{0, 5 * time.Second} {
+		w := newWorld(t, 1)
+		w.swamp(busyFor)
+		w.thinHelpers(0, 2500)
+		for _, k := range w.keepers {
+			k.endpoint.SetBudget(40_000)
+		}
+		w.run(3*time.Second, nil)
+		if took := w.timeToCatchUp(250_000); took > 30*time.Second {
+			t.Errorf("the catch-up took %v, and the line needs 20 s", took)
+		}
+	}
+}
+
 func TestHelpersThinUplinksDoNotPassForTheReadersLine(t *testing.T) {
 	const uplink, count = 30_000, 1500
 	w := newWorld(t, 1)
