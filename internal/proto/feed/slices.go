@@ -71,6 +71,8 @@ type slice struct {
 	// read is nil while no holder has the slice, and once it is whole.
 	read  *read
 	whole bool
+	// triedMirror is true once the last slice has been asked of a mirror, which may refuse it.
+	triedMirror bool
 	// batches holds what has come and waits for an earlier slice, of so many bytes.
 	batches []*batch
 	bytes   int
@@ -252,20 +254,41 @@ func (r *Reader) assignSlices(now mono.Time) {
 				s, room = r.sliceFor(max(len(r.helpers), 1), cmp.Or(h.span, r.span)), room-1
 			}
 			if s != nil {
-				r.openSlice(now, r.holderFor(s, h), s)
+				r.openSlice(now, r.holderFor(now, s, h), s)
 			}
 		}
 	}
 }
 
-// holderFor returns h for any slice but the last. That goes to the helper which is furthest on, since the keepers are busy.
-func (r *Reader) holderFor(s *slice, h *holder) *holder {
+// holderFor returns h for any slice but the last. That goes to the mirror that the reader is to follow, or else to the helper which is furthest on.
+func (r *Reader) holderFor(now mono.Time, s *slice, h *holder) *holder {
+	if s.through != wire.MaxHeight {
+		return h
+	}
+	if mirror := r.mirrorToStandAt(now); mirror != nil && !s.triedMirror {
+		s.triedMirror = true
+		return mirror
+	}
 	for _, other := range r.helpers {
-		if s.through == wire.MaxHeight && other.top > 0 && (!h.helper || other.top > h.top) {
+		if other.top > 0 && (!h.helper || other.top > h.top) {
 			h = other
 		}
 	}
 	return h
+}
+
+// mirrorToStandAt returns the mirror to ask for the last slice in a busy crowd, or nil. A reader that is to follow a keeper would get the
+// stream later from a helper, and would have to move after all.
+func (r *Reader) mirrorToStandAt(now mono.Time) *holder {
+	if r.approach.since == 0 || !r.Roomy && !r.Leaf {
+		return nil
+	}
+	for _, h := range r.mirrors {
+		if (now >= h.restUntil || h.busy) && !r.failing(h) { // that slice is short enough for a busy one
+			return h
+		}
+	}
+	return nil
 }
 
 // slicers returns the holders that may be asked for a slice. A busy keeper would admit the last few as short reads, and send them late.
