@@ -89,8 +89,19 @@ func TestSeatsThatReturnPackNothingFarUnderTheStream(t *testing.T) {
 func TestFollowersHaveANewCarrierSoonAfterTheFleetDies(t *testing.T) {
 	t.Parallel()
 	w, _, members := busyCrowd(t)
+	var last []packet
+	w.hold = func(p packet) bool {
+		if from, _ := w.isKeeper(p); from {
+			last = append(last, packet{p.from, p.to, slices.Clone(p.data)})
+		}
+		return false
+	}
+	w.stream(100*time.Millisecond, members, nil)
+	w.hold = nil
 	w.killFleet()
-	if wait := w.stream(4*time.Second, members, nil); wait > 1300*time.Millisecond {
+	w.run(150 * time.Millisecond)
+	w.flying = append(w.flying, last...) // these bring no new bytes, as parity that is late would not
+	if wait := w.stream(4*time.Second, members, nil); wait > 1100*time.Millisecond {
 		t.Errorf("a message takes %v", wait)
 	}
 }

@@ -13,6 +13,9 @@ import (
 // The look gets hushTrips round trips for that, and at least leastHush.
 const hushTrips, leastHush = 5, 300 * time.Millisecond
 
+// The last packet may have come after the stream's last byte, as parity or an answer does. So leastSilence is enough for the look.
+const leastSilence = 100 * time.Millisecond
+
 type alarming struct {
 	// alarmAt, unless 0, is when the stream fell silent. No server has been heard since.
 	alarmAt mono.Time
@@ -26,7 +29,7 @@ func (v *Client) tickAlarm(now mono.Time) {
 	if v.alarmAt != 0 && silence < now.Sub(v.alarmAt) {
 		v.stopAlarm()
 	}
-	if v.alarmAt == 0 && silence >= leastHush && v.reader.Silenced(now) {
+	if v.alarmAt == 0 && silence >= leastSilence && v.reader.Silenced(now) {
 		if v.alarmAt = now; len(v.rounds) == 0 {
 			v.want(now)
 		}
