@@ -169,8 +169,8 @@ func (c *Channel) askKeepers(ctx context.Context, start func(now mono.Time, done
 // SkipToNow gives up the backlog between the log and the newest kept messages, for a user who will not read it. It returns once
 // that is on disk, and works while the channel sleeps. Wake and sync the channel afterwards.
 //
-// The log, its positions and the outbox stay as they are. The log then goes on with about the last 50 messages, and with those that were
-// previewed. [Status.Gaps] reports the rest, which the node never asks for. [Preview] can still read it.
+// The log, its positions and the outbox stay as they are. The log then goes on with about the last 50 messages, and with the latest of those that were
+// previewed (docs/previews.md has the limit). [Status.Gaps] reports the rest, which the node never asks for. [Preview] can still read it.
 //
 // It fails like a preview, and with [ErrBusy] while [Status.Recovering] is set. If it fails or never returns, the skip may have been stored all the same.
 func (c *Channel) SkipToNow(ctx context.Context) error {

@@ -75,7 +75,7 @@ func (p *Preview) Message(id string, waitMillis int32) (*Message, error) {
 }
 
 // SkipToNow gives up the backlog between the log and the newest kept messages, and reports it as a gap. The log and the outbox stay.
-// The next sync brings about the last 50 messages, and those that were previewed.
+// The next sync brings about the last 50 messages, and the latest of those that were previewed.
 func (c *Channel) SkipToNow(waitMillis int32) error { return within(waitMillis, c.channel.SkipToNow) }
 
 // SetSkipBehind has the node skip by itself whenever it is over that many messages behind its keepers. Zero means never.

@@ -6,3 +6,6 @@
 - **A wrong guess.** The first form kept the new date and sent the wait beside it. A keeper that learnt the subscription from a sibling did not get the wait, and it was the one that pushed.
 - **Tests.** `TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile`, and the case `subscriptions/slow_subscribe_misses_no_push`. The judge now says for each missed push whether `Subscribe` had returned, and still counts it.
 - **A tester of the fix** found that a sleeping node then polled for ever, in a paused channel or at a fleet that had lost the channel. It now stops in both: `TestASleeperDoesNotGoOnSubscribingToAPausedChannel`, and the case `subscriptions/sleeper_falls_silent_when_its_fleet_has_lost_the_channel`.
+  It also found that the push was still lost if another device with the same key had subscribed meanwhile, since the serial must then be later than that one's. A keeper now also dates the debt by the wait:
+  `TestASlowSubscriptionIsOwedItsPushesBesideAnotherDeviceOfItsKey`, and the case `subscriptions/slow_subscribe_misses_no_push_beside_a_tablet`.
+- **Still open.** If the phone's clock is fast, its stale serial looks fresh, so it is not asked how long it has waited. The case `subscriptions/slow_subscribe_with_a_fast_clock_misses_no_push` is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/feed/push"
 )
 
@@ -124,6 +125,24 @@ func TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile(t *testing.T) {
 		if w.pushedWithin(time.Minute, id); waits && result != nil {
 			w.within(time.Minute, "the call's end", func() bool { return result == nil })
 		}
+	}
+}
+
+func TestASlowSubscriptionIsOwedItsPushesBesideAnotherDeviceOfItsKey(t *testing.T) {
+	t.Parallel()
+	for _, target := range []push.Target{{Endpoint: "bob"}, push.Target{Endpoint: "bob"}.OnlyMentions()} {
+		w := newPushWorld(t)
+		must(0, w.bob.subscribe(""))
+		tablet := w.tablet()
+		w.bob.phone.cutOff = true
+		w.bob.Subscribe(w.now, target, func(error) {})
+		w.run(time.Second)
+		sent := must(w.ann.Submit(w.now, "", []byte("@bob"), []wire.Key{wire.KeyOf(w.bob.phone.key)}))
+		w.run(5 * time.Second)
+		must(0, tablet.subscribe("tablet"))
+		w.run(5 * time.Second)
+		w.bob.phone.cutOff = false
+		w.within(time.Minute, "the push", func() bool { return slices.Contains(w.taken[target.Endpoint], sent.ID) })
 	}
 }
 

@@ -73,7 +73,7 @@ func (p *Pusher) Amend(now mono.Time, device wire.Key, encoded []byte, done func
 	case refusal != 0:
 		done(Answer{Refusal: refusal})
 	case slices.ContainsFunc(p.table.byKey[device], row.amends):
-		p.write(now, row, stale, done) // a channel that was resumed offline is owed what has come since
+		p.write(now, row, stale+row.waited, done) // a channel that was resumed offline is owed what has come since
 	case p.unread != nil || !p.channel.Informed():
 		done(Answer{Refusal: fleet.Opening})
 	default:
@@ -126,12 +126,29 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 	default:
 		first := !held.live() || held.hash == row.hash // an older copy of a folder may have forgotten that it has subscribed
 		p.take(now, row.Subscription, 0)
+		stored := p.table.find(row.Device, row.Unit)
 		if first {
-			p.table.find(row.Device, row.Unit).learnKnown(now, row.known.heads)
+			stored.learnKnown(now, row.known.heads)
+		}
+		if row.waited > 0 {
+			p.oweSince(now, stored, row.waited)
 		}
 	}
 	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(Answer{Refusal: refusal}) })
 	p.save()
+}
+
+// oweSince has a row owed what was kept during the time for which its call has waited.
+func (p *Pusher) oweSince(now mono.Time, row *subscriber, waited time.Duration) {
+	since := p.channel.Wall().Add(-waited)
+	switch {
+	case row.loud() && since.Add(time.Second).UnixMilli() < row.since:
+		row.since = since.UnixMilli()
+		p.catchUp(now, row, true) // the keeper that acts may learn of the row only from a sibling, without the wait
+	case row.listens() && now.Add(-waited) < row.mentionsSince:
+		p.listen(now, row, now.Add(-waited))
+		row.firstSerial = SerialAt(since)
+	}
 }
 
 func (p *Pusher) refuses(row *subscriber) fleet.Refusal {
@@ -235,5 +252,6 @@ func (p *Pusher) redirect(now mono.Time, row *subscriber, inherits bool, doubt t
 		}
 	}
 	row.served, row.reminders = min(row.served, row.heeded), 0
-	p.catchUp(now, row)
+	_, acts := p.channel.Seat()
+	p.catchUp(now, row, acts)
 }

@@ -111,13 +111,14 @@ func (p *Pusher) enqueue(now mono.Time, row *subscriber, list *[]*subscriber) {
 	row.queued, p.pending, *list = true, p.pending+1, append(*list, row)
 }
 
-// catchUp pushes to a target that the siblings may have had while this keeper passed over news.
-func (p *Pusher) catchUp(now mono.Time, row *subscriber) {
+// catchUp pushes to a target that the siblings may have had while this keeper passed over news. Unless posts is true,
+// it leaves that to a sibling, and only watches.
+func (p *Pusher) catchUp(now mono.Time, row *subscriber, posts bool) {
 	end := min(p.covered, p.channel.End())
 	if end == 0 || p.channel.Wall().Add(-p.age(now, end)).UnixMilli() < row.since {
 		return
 	}
-	if _, acts := p.channel.Seat(); !acts {
+	if !posts {
 		p.watchUntil = now.Add(watchFor)
 		return
 	}

@@ -19,8 +19,8 @@ const kindAmend kind = 20
 // staleFor is how long a keeper that is cut off goes on pushing by the table that it has.
 const staleFor = 4 * time.Second
 
-// slowCall is from when a call may have become too old for the keepers.
-const slowCall = 10 * time.Second
+// slowCall is from when a call says how long it has waited.
+const slowCall = 2 * time.Second
 
 // Manner is how a subscription is handed over.
 type Manner uint8
@@ -47,11 +47,14 @@ type subscription struct {
 }
 
 // Subscribe returns the quorum call for a subscription. It changes the serial if a keeper names another.
+// The rider's Waited is the time since the app made its call.
 func Subscribe(now mono.Time, config Config, list *fleet.List, s *push.Subscription, manner Manner, rider push.Rider) *QuorumCall {
 	if manner >= Amending {
 		config.Outside, config.Secret = config.channelID(), wire.Secret{}
 	}
-	return newQuorumCall(now, config, list, &subscription{Subscription: s, manner: manner, rider: rider, beganAt: now, acceptedAt: mono.Never})
+	beganAt := now.Add(-rider.Waited)
+	rider.Waited = 0
+	return newQuorumCall(now, config, list, &subscription{Subscription: s, manner: manner, rider: rider, beganAt: beganAt, acceptedAt: mono.Never})
 }
 
 // Known returns the highest heads that the member's log would have without its unsent messages. Keepers would wait for those in vain.
@@ -105,11 +108,17 @@ func (s *subscription) request(int) (kind, []byte) {
 }
 
 // redated follows a keeper's change of the serial. The keeper cannot tell a slow call from a wrong clock, so a slow one
-// tries once more with the time at which it began, by that keeper's clock.
+// tries once more with the time at which it began, by that keeper's clock. If another device of its key has subscribed
+// since, the serial must be later than that one's, and only the rider says from when pushes are owed.
 func (s *subscription) redated(now mono.Time) {
-	if waited := min(now.Sub(s.beganAt), time.Hour); waited >= slowCall && s.rider.Waited == 0 && s.manner < Amending {
-		s.rider.Waited, s.Serial = waited, s.Serial-min(s.Serial-1, uint64(waited.Milliseconds()))
+	waited := min(now.Sub(s.beganAt), time.Hour)
+	if waited < slowCall {
+		return
 	}
+	if s.rider.Waited == 0 && s.manner < Amending {
+		s.Serial -= min(s.Serial-1, uint64(waited.Milliseconds()))
+	}
+	s.rider.Waited = waited
 }
 
 func (s *subscription) read(_ int, answer *wire.Reader) progress {

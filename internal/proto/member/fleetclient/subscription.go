@@ -270,7 +270,7 @@ func (g *Client) offerSubscription() {
 			g.conclude(err)
 		}
 	}
-	rider := push.Rider{Sweep: told.SweptAt}
+	rider := push.Rider{Sweep: told.SweptAt, Waited: max(0, g.member.Wall().Sub(time.UnixMilli(int64(serial))))}
 	if s.sweeping {
 		rider.Sweep = math.MaxUint64
 	}
