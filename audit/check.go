@@ -201,12 +201,13 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	}
 }
 
-// isOvertaken reports whether an earlier entry was written by a later life of this entry's author.
+// isOvertaken reports whether an earlier entry was written by a later life of this entry's author, or by a copy of its folder on another member.
 func (h *history) isOvertaken(l *life, place int) bool {
 	forgotten := h.byID[l.log[place].ID]
 	return forgotten != nil && slices.ContainsFunc(l.log[:place], func(e event) bool {
 		s := h.byID[e.ID]
-		return s != nil && s.life.member == forgotten.life.member && s.life.number > forgotten.life.number
+		return s != nil && s.life.author == forgotten.life.author &&
+			(s.life.member == forgotten.life.member && s.life.number > forgotten.life.number || s.life.member != forgotten.life.member && max(s.life.number, forgotten.life.number) > 1)
 	})
 }
 

@@ -221,18 +221,20 @@ func (p *previewer) got(s *seat, asked *preview.Request, page *preview.Reply, ca
 	state, _ := s.channel.Policy()
 	m.world.later(m.host, func() error {
 		s.lineage.refresh()
-		if err := errors.Join(s.checkPageOrder(ids), m.run.fleet.checkKept(s, ids), m.run.fleet.checkFresh(s, state, calledAt)); err != nil {
+		if err := errors.Join(s.checkPageOrder(page.Entries), m.run.fleet.checkKept(s, ids), m.run.fleet.checkFresh(s, state, calledAt)); err != nil {
 			return fmt.Errorf("phone %d: the preview of channel %d that it called at %v %w", m.index, s.index, time.Duration(calledAt), err)
 		}
 		return nil
 	})
 }
 
-func (s *seat) checkPageOrder(ids []wire.ID) error {
+// checkPageOrder allows a message after one that follows it only if it is marked late, as in a log.
+func (s *seat) checkPageOrder(entries []store.Entry) error {
 	var walked, followed bitset
-	for _, id := range ids {
-		if seq := s.lineage.seqOf(id); seq != plan.Corrupt && followed.has(int(seq)) {
-			return fmt.Errorf("has message %d after one that follows it", seq)
+	for _, e := range entries {
+		id := e.Message.ID
+		if seq := s.lineage.seqOf(id); seq != plan.Corrupt && !e.Late && followed.has(int(seq)) {
+			return fmt.Errorf("has message %d unmarked, after one that follows it", seq)
 		}
 		followed.addSeqs(s.lineage.ancestors(id, &walked))
 	}
