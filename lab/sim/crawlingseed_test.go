@@ -7,7 +7,7 @@ import (
 	"kestrel.example/skein/internal/unmet"
 )
 
-// The keepers' uplinks take about 10 KB of each wake. A phone then gets a side branch from the top down, by one message a wake.
+// Each keeper's uplink carries 2 KB a second, for dozens of phones. Most reads are given up, or their wake ends, before any byte has come.
 func TestASeedInWhichBriefWakersCrawlAtVerySlowKeepers(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()

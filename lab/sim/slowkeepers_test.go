@@ -7,7 +7,8 @@ import (
 	"kestrel.example/skein/internal/unmet"
 )
 
-// Brief wakers fetch long messages from slow keepers. The seeds 133400179, 133400306 and 133400533 fail alike. None is traced.
+// Brief wakers fetch a backlog of 6 MB from keepers of 1 Mbit/s, and each wake brings one or two of its long messages, in order.
+// The seeds 133400179, 133400306 and 133400533 fail too.
 func TestASeedInWhichBriefWakersFallBehindAtSlowKeepers(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
