@@ -56,7 +56,21 @@ Two ideas of B were taken over. Each repair in a row lists more records. And a r
 | A head inside a packed record counts as a landmark, and a repair resumes after its last position | Not measured alone. In one drawn seed 27% of the repairs had such a landmark, and a phone spent wake after wake on the same duplicates. |
 | Repairs follow all cites of an author's own packed bundles, and a second repair is thorough | Real, on a disk: the worst phone received 163 MB and ended 11 s after all was confirmed, in one run. Afterwards, in two runs, 22 and 24 MB, and with the others. |
 
-FINAL
+## On fresh seeds
+
+These compare 98400383 with 68eb114f, on three seeds that no tuning had used. The later build also has the changes to packing, deposits and parked bundles of that time.
+
+| | Before | After |
+| --- | --- | --- |
+| Short: the authors' catch-up, s | 144, 54, 26 | 15, 14, 9 |
+| Short: bytes parsed for gaps, MB | 307, 428, 168 | 38, 40, 23 |
+| Short: duplicates, MB | 293, 136, 42 | 27, 41, 20 |
+| Long: catch-up, s | 75, 55, 39 | 18, 17, 19 |
+| Long: bytes parsed for gaps, MB | 2,524, 1,616, 2,749 | 46, 12, 93 |
+| Long: duplicates, MB | 208, 206, 229 | 120, 90, 151 |
+
+Chains gained least. On seeds 1 and 2 its p99 over all deliveries stayed at 65 to 67 s through the first three changes, while the bytes parsed fell from 505 and 920 MB to 290 and 360.
+On the fresh seeds 16 to 18% of what its readers get are still duplicates, where seeds 1 and 2 had 10 and 14% before. We did not trace those.
 
 ## Wrong guesses
 
