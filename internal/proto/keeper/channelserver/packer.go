@@ -49,6 +49,8 @@ type Publisher interface {
 	Pack(messages []*wire.Bundle) bool
 	// Park takes a message alone.
 	Park(*wire.Bundle)
+	// Parks reports whether a bundle is parked.
+	Parks(id wire.ID) bool
 }
 
 // Packer holds the deposits that a keeper is to pack, since the channel has no crew or that is slow. Its zero value holds none.
@@ -181,6 +183,8 @@ func (p *Packer) Tick(now mono.Time, turn Turn, channel Publisher) (forward []*w
 	p.drop(func(d deposit) bool {
 		// What is parked stays alone for good. So that is only for deps that neither the backlog nor a sibling is about to bring.
 		overdue := len(messages) == 0 && !turn.Behind && now.Sub(d.at) > depsWait && p.isOwn(now, turn, d)
+		// Parts of an outbox may have come alone by the mesh, and be parked. Each would hold up the rest of it for one more bundle.
+		overdue = overdue || d.unshared && d.awaits != wire.ID{} && channel.Parks(d.awaits)
 		if overdue {
 			channel.Park(d.Bundle)
 		}
