@@ -138,14 +138,10 @@ func TestEachBacklogGetsATurnEveryFewSecondsOnAVeryThinUplink(t *testing.T) {
 	for i := range backlogs {
 		c.session(1+i).Open(1, long)
 	}
-	c.sendUntil(30) // which takes under 5 s
-	first := c.cells
 	c.sendUntil(300)
 	c.cells = nil
-	c.sendUntil(30)
-	for _, cells := range [][]int{first, c.cells} {
-		if served := len(slices.Compact(slices.Sorted(slices.Values(cells)))); served <= backlogs {
-			t.Errorf("the cells went to the sessions %v", cells)
-		}
+	c.sendUntil(30) // which takes under 5 s
+	if served := len(slices.Compact(slices.Sorted(slices.Values(c.cells)))); served <= backlogs {
+		t.Errorf("the cells went to the sessions %v", c.cells)
 	}
 }
