@@ -50,7 +50,9 @@ The second form was kept, since a long backlog would otherwise hold links, and p
 - **A phone that linked early took its parked stream for a jam,** and then read the feed at intervals. That showed only in runs of over 80 s, when backlogs are long enough. It cost 165 ms of the p99 in Three.
 - **A mirror cannot tell its lag from its stream.** A slow stream still ends each chunk with "that is all". So the seats name the tops of their logs.
 - **Strict precedence starved readers on a thin uplink.** The first form gave backlogs one turn in 160 cells, and nothing went before a mirror. A drawn seed with keepers of 50 kbit/s left a phone with nothing for 95 s.
-  A share counted in cells and a limit on waiting did not cure that seed either. One short read's turn took over ten seconds there, so turns are now bounded in time too.
+  A share counted in cells and a limit on waiting did not cure that seed either. One short read's turn takes over ten seconds there.
+- **Turns of at most half a second** cured that seed, and were undone. At keepers of 20 kbit/s a brief wake then got one bundle or none, and seed 56000248 with `--brief` did not catch up in 40 minutes.
+  The first seed, 7710095 with `--mirrors`, passes on later builds without that bound, probably by chance. Keepers that thin still keep a crowd waiting for 20 to 40 s for its first bytes.
 - **More of the budget for seeds.** With 40%, Triple had 0.96% late in place of 1.1%, but its p50 rose from 239 to 274 ms. With 30%, Three had seconds in which every phone was late. It stayed at 25%.
   The bound does a crowd that is all awake no harm: 2,000 phones with three keepers of 100 Mbit/s had a p99 of 513 ms with it, and 598 without.
 - **The last slice from a mirror for everybody,** whether or not there is room, gave 4.2% late in place of 3.3%. That run also had more grace and the longer short read.
