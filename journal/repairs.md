@@ -70,7 +70,8 @@ These compare 98400383 with 68eb114f, on three seeds that no tuning had used. Th
 | Long: duplicates, MB | 208, 206, 229 | 120, 90, 151 |
 
 Chains gained least. On seeds 1 and 2 its p99 over all deliveries stayed at 65 to 67 s through the first three changes, while the bytes parsed fell from 505 and 920 MB to 290 and 360.
-On the fresh seeds 16 to 18% of what its readers get are still duplicates, where seeds 1 and 2 had 10 and 14% before. We did not trace those.
+On two fresh seeds its readers got 83 and 141 MB of duplicates before, and 106 and 118 MB after. In one traced run 87% of those bytes went to members of the mesh, which also hear their neighbours.
+The catch-up after its partitions fell from 44 and 65 s to 11 and 15 s.
 
 ## Wrong guesses
 
