@@ -21,12 +21,13 @@ func (w *world) keepersSent() (bytes int) {
 // Authors who sleep write low messages, each keeper logs those in its own order, and Bob reads from another keeper each time.
 func TestAPositionServesAtAnyKeeperWhateverItsOrder(t *testing.T) {
 	const seeds = 30
-	mean := 0.0
+	var mean, worst float64
 	for seed := range uint64(seeds) {
-		mean += readFromEachKeeperInTurn(newWorld(t, seed)) / seeds
+		ratio := readFromEachKeeperInTurn(newWorld(t, seed))
+		mean, worst = mean+ratio/seeds, max(worst, ratio)
 	}
-	if mean > 1.235 {
-		t.Errorf("Bob was sent %.3f bytes for each that he has logged", mean)
+	if mean > 1.235 || worst > 1.28 {
+		t.Errorf("Bob was sent %.3f bytes for each that he has logged, and %.3f on the worst seed", mean, worst)
 	}
 }
 
