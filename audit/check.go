@@ -201,14 +201,18 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	}
 }
 
-// isOvertaken reports whether an earlier entry was written by a later life of this entry's author, or by a copy of its folder on another member.
+// isOvertaken reports whether an earlier entry was written by a later life of this entry's author, or on another member that runs a plain copy of the same folder.
 func (h *history) isOvertaken(l *life, place int) bool {
 	forgotten := h.byID[l.log[place].ID]
 	return forgotten != nil && slices.ContainsFunc(l.log[:place], func(e event) bool {
 		s := h.byID[e.ID]
 		return s != nil && s.life.author == forgotten.life.author &&
-			(s.life.member == forgotten.life.member && s.life.number > forgotten.life.number || s.life.member != forgotten.life.member && max(s.life.number, forgotten.life.number) > 1)
+			(s.life.member == forgotten.life.member && s.life.number > forgotten.life.number || s.life.member != forgotten.life.member && h.hasPlainCopy(s.life.author))
 	})
+}
+
+func (h *history) hasPlainCopy(author string) bool {
+	return slices.ContainsFunc(h.lives, func(l *life) bool { return l.copies && l.author == author })
 }
 
 // checkMarks faults a late mark in a life that gave nothing up, unless the message was overtaken.

@@ -273,8 +273,10 @@ func (in *injector) clone(g group, _ time.Duration) error {
 	in.cutting.Lock()
 	defer in.cutting.Unlock()
 	backup, err := in.backUp(g[0], g[1])
+	g[1].copies = true
 	if g[0].skein == in.options.skein { // no older program is promised to open a newer one's folder
 		if g[1].skein = g[0].skein; g[1].index%2 == 0 {
+			g[1].copies = false
 			err = errors.Join(err, command("", g[1].skein, "new-device", "--dir", backup))
 		}
 	}

@@ -27,6 +27,7 @@ type life struct {
 	backup         int // how many of the events the next life's disk has seen
 	backupLog      int // and how many of the log's entries
 	recovers, left bool
+	copies         bool
 	olderEnd       uint64          // the index of the last entry that an older release wrote, if it has a short memory
 	passedOver     map[string]bool // what those entries follow, and the log lacks
 }
@@ -38,7 +39,7 @@ func splitLives(member int, record []event) (lives []*life) {
 	for _, e := range record {
 		if e.Kind == born {
 			before := l
-			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, trims: e.Trims, recovers: e.Recovers, place: map[string]int{}, passedOver: map[string]bool{}}
+			l = &life{member: member, number: len(lives) + 1, author: e.Author, fromNow: e.FromNow, trims: e.Trims, recovers: e.Recovers, copies: e.Copies, place: map[string]int{}, passedOver: map[string]bool{}}
 			if e.Older && (e.Trims || e.FromNow) {
 				l.olderEnd = math.MaxUint64
 			}

@@ -34,6 +34,7 @@ type member struct {
 	options  options
 	upToDate atomic.Bool // it runs the program under test, and not an older one
 	retain   int         // bytes of history that it keeps; 0 is all
+	copies   bool        // its next life begins on a plain copy of a folder that another member runs
 	recovers bool        // its next life begins on a disk that shows a loss
 
 	busy    sync.Mutex // held by a fault
@@ -164,8 +165,8 @@ func (m *member) live(ctx context.Context, l load, invite string, newLife bool) 
 		if err := m.join(ctx, c, invite); err != nil {
 			return err
 		}
-		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load(), Trims: m.retain > 0, Recovers: m.recovers, Older: !m.upToDate.Load()})
-		m.recovers = false
+		m.rec.add(event{Kind: born, Author: key, FromNow: m.fromNow.Load(), Trims: m.retain > 0, Recovers: m.recovers, Copies: m.copies, Older: !m.upToDate.Load()})
+		m.recovers, m.copies = false, false
 	}
 	var joined struct{ Channels []struct{ ID string } }
 	if err := c.get(ctx, "/v1/channels", &joined); err != nil || len(joined.Channels) != 1 {

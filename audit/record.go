@@ -19,7 +19,7 @@ import (
 type kind string
 
 const (
-	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow, Trims, Recovers, Older
+	born      kind = "born"      // a life begins, on a new, wiped or restored disk: Author, FromNow, Trims, Recovers, Copies, Older
 	backedUp  kind = "backed-up" // the disk is copied after this, and the next life starts from the copy
 	tried     kind = "tried"     // before a send's first request: Key, Text, Size, Sum
 	saved     kind = "saved"     // a send returned: Key, ID
@@ -67,6 +67,7 @@ type event struct {
 	FromNow  bool     `json:"from_now,omitempty"`
 	Trims    bool     `json:"trims,omitempty"`    // the life has a retention limit
 	Recovers bool     `json:"recovers,omitempty"` // its disk shows that it has lost something, so it must get its own messages back
+	Copies   bool     `json:"copies,omitempty"`   // it is a plain copy of a folder that another member runs
 	Older    bool     `json:"older,omitempty"`    // it begins on an older release
 	Parked   []string `json:"parked,omitempty"`
 	Network  bool     `json:"network,omitempty"` // the fault is of the network, and not of a process

@@ -43,11 +43,11 @@ type node struct {
 
 var portsTried atomic.Int32
 
-// lastingAddress returns a free address below the ports that the system hands out. Any connection on the machine may
+// lastingAddress returns a free address above 10080, which Chromium refuses, and below the ports that the system hands out. Any connection on the machine may
 // take one of those while a node is down, and the node then comes back where its tabs do not look.
 func lastingAddress() string {
 	for {
-		address := fmt.Sprint("127.0.0.1:", 10_000+(100*os.Getpid()+int(portsTried.Add(1)))%20_000)
+		address := fmt.Sprint("127.0.0.1:", 10_100+(100*os.Getpid()+int(portsTried.Add(1)))%20_000)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			Check(listener.Close())
 			return address

@@ -5,7 +5,7 @@
 - **Fix.** A device's first message after a recovery is dated, and carries an extension with the first folder mark that the device had. Each reader stores that, and marks the device's messages that are dated earlier, or have no date.
 - **Wrong guesses.** The first form went by the author's key, with the rule of `Status.Overtaken`. It set false marks in 7 of about 300 drawn seeds. A snapshot that is put back repeats heights, so a date must decide where there is one.
   That left 2 of 400, both with a second device. The dates of a burst are consecutive and lag behind the clock, so a second device that kept chatting had all its lines marked. Hence the device's first mark.
-- **Tests.** `TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported` was an expected failure. `internal/store/late_test.go` has kills, sealing, two restores from one backup and a second device. The case is `restores/forgotten_message_is_marked_late`.
+- **Tests.** `TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported` was an expected failure. `internal/store/resumed_test.go` has kills, sealing, two restores from one backup and a second device. The case is `restores/forgotten_message_is_marked_late`.
   The three checkers of marks now allow one if the reader has had a later message of the same author. That is still a fault of order unless the author had forgotten the earlier one.
 - **Cost.** Four bytes and a date in one message, and one more small file at each reader, which is written once for each restore. Keepers can see that a device has recovered.
 - **Still open.** A snapshot of a disk that writes before it knows that it is one sends no extension. A reader would need the latest height and date of every chain in its log, in memory and across trims, which it keeps only for trimmed history.

@@ -61,14 +61,15 @@ func (x *Examiner) refusing(hit plan.Hit) (longest int64) {
 var stopping = []scenario.Kind{scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Offline, scenario.Partition, scenario.Wipe, scenario.Rollback}
 
 // catchUp returns how long a phone took to catch up, less the time in which later hits stopped it or cut it off.
+// A hit during which it has caught up did not hold it back.
 func (x *Examiner) catchUp(r recovery) int64 {
 	if r.CaughtUp == never {
 		return never
 	}
 	took, counted := r.CaughtUp-r.End, r.End
 	for hit := range x.history.Of(r.Phone) {
-		if at := micros(hit.At); at > r.End && slices.Contains(stopping, hit.Kind) {
-			end := max(counted, min(micros(hit.End), r.CaughtUp))
+		if at := micros(hit.At); at > r.End && micros(hit.End) <= r.CaughtUp && slices.Contains(stopping, hit.Kind) {
+			end := max(counted, micros(hit.End))
 			took, counted = took-max(0, end-max(at, counted)), end
 		}
 	}

@@ -258,7 +258,7 @@ func (w *twin) stoppedAgain(hit plan.Hit, until mono.Time) (stopped time.Duratio
 	kinds := []scenario.Kind{scenario.Kill, scenario.PowerLoss, scenario.Pause, scenario.Offline, scenario.Partition, scenario.Wipe, scenario.Rollback}
 	for now := hit.End; now < until && until != mono.Never; now = now.Add(tick) {
 		if slices.ContainsFunc(w.history.Hits, func(later plan.Hit) bool {
-			return later.Node == hit.Node && later.At > hit.End && later.Covers(now) && slices.Contains(kinds, later.Kind)
+			return later.Node == hit.Node && later.At > hit.End && later.End <= until && later.Covers(now) && slices.Contains(kinds, later.Kind)
 		}) {
 			stopped += tick
 		}
