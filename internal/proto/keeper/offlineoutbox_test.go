@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // offlineAuthors returns members that are asleep, and have each written so many messages since.
@@ -52,9 +53,9 @@ func TestKeepersLogAnOfflineOutboxInItsAuthorsBundles(t *testing.T) {
 	}
 }
 
-// The upload lasts for longer than a visit usually does, and could go faster than a keeper takes one author's messages.
-func TestALongOutboxIsUploadedOnce(t *testing.T) {
-	t.Parallel()
+// uploadedShare returns what an author sends to have a long outbox kept, over the size of that. The upload lasts for longer than
+// a visit usually does, and could go faster than a keeper takes one author's messages.
+func uploadedShare(t *testing.T, links bool) float64 {
 	w := newWorld(t)
 	const messages, size = 190, 60_000
 	author, sent := w.offlineAuthors(1, messages, size)[0], 0
@@ -64,11 +65,20 @@ func TestALongOutboxIsUploadedOnce(t *testing.T) {
 		}
 		return false
 	}
-	author.phone.Wake(w.now)
-	w.within(time.Minute, "the keeping", func() bool { return author.Status().Outbox == 0 })
-	if sent > messages*size*5/4 {
-		t.Errorf("the author has sent %d bytes for %d of its own", sent, messages*size)
+	if author.phone.Wake(w.now); links {
+		author.Stay(w.now)
 	}
+	w.within(time.Minute, "the keeping", func() bool { return author.Status().Outbox == 0 })
+	return float64(sent) / (messages * size)
+}
+
+func TestALongOutboxIsUploadedOnce(t *testing.T) {
+	t.Parallel()
+	if share := uploadedShare(t, false); share > 1.25 {
+		t.Errorf("an author on a visit sends %.1f times its outbox", share)
+	}
+	share := uploadedShare(t, true)
+	unmet.Bound(t, share <= 1.25, "an author with links should send its outbox about once, and sends %.1f times that", share)
 }
 
 // A keeper parks the bundle, and names the gaps only of a message that is parked alone.
