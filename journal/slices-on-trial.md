@@ -52,3 +52,17 @@ Those runs remembered a full line for 2 s. One second is enough for both scenari
 On the fresh seeds 11 to 14 the final code has 2.1 / 1.9 / 1.7 / 1.8 s and 18 / 17 / 17 / 22 s, and keeps every promise.
 The second seed's 62 s was a repair that crawled at a keeper. The oracle has 67 s there.
 In `packer-over-the-limit`, with one chain and cheap repairs, these rules take the p99 from 7.3 / 0.40 / 2.9 / 0.38 s to 2.8 / 0.39 / 0.40 / 0.34 s.
+
+## At the peak
+
+| One run each, on seed 7 | Share of the line, p50 / p10 | Wait p99, ms | Longest wait, s |
+| --- | --- | --- | --- |
+| All of `peak-asleep-three`, without these rules | 0.40 / 0.17 | 700 | 4.4 |
+| The same with them | 0.40 / 0.17 | 760 | **28** |
+| 90 s of `peak-asleep` with no faults, before this round's work on speed | 0.53 / 0.30 | 227 | 1.1 |
+| The same with all of that work | 0.51 / 0.27 | 228 | 0.8 |
+
+The first two runs kept every promise. The last two were cut off before they had settled. So phones at busy keepers get the same share as before, but the rules gain nothing there, and the tail was worse.
+
+**The wait of 28 s is not traced.** That build still remembered a full line for 2 s, and dropped its helpers at each return to a keeper. The suspects are a follower that takes its line for full,
+and one that may not use helpers, since its slices are paused or it lacks a bundle under its top. The final code was not run at this size.
