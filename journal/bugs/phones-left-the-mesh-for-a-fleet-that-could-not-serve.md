@@ -5,6 +5,6 @@
   - Phones stopped repairing, or gave up their links, as soon as a keeper answered.
   - Every phone had a look left from the outage, and read from the seats, whose uplinks were then full.
   - The seats packed deposits 300 heights under the stream, and one became the carrier while it was that far behind.
-- **Fix.** A phone keeps its mesh until the feed delivers, and leaves old looks to it. A seat that trails a phone's stream does not carry, and just after a restart does not pack. See [the design](../the-fleet-dies-and-returns.md).
+- **Fix.** A phone keeps its mesh until the feed delivers, and leaves old looks to it. A seat that trails a phone's stream is left out of the crew, and just after a restart does not pack. See [the design](../the-fleet-dies-and-returns.md).
 - **Tests.** `TestMembersKeepTheMeshUntilAFleetThatHasReturnedDelivers`, `TestALookFromAnOutageIsLeftToTheMeshForAWhile` and `TestSeatsThatReturnPackNothingFarUnderTheStream`. Each failed with its rule taken out.
 - **Cost.** A phone that returns to the feed gets the stream twice for a second or more. A message that is deposited just after a restart waits until the seat has caught up, which took 2 to 3 s after an outage of 30 s (simulated).
