@@ -5,7 +5,7 @@
 `bench/cmd/goodput` gave a best goodput of 79 to 86 thousand deliveries a second, where [af7c9761 once had 105 to 109](overload-with-the-feed.md).
 After 700 messages a second, some runs also still owed deliveries 70 s later. af7c9761 had needed 34 to 38 s.
 
-**The first difference did not show side by side. The second is real, and is only partly fixed.**
+**The first difference did not show side by side. The second was real, and [the last section](#the-cause-and-the-drain-without-it) has its cause.**
 
 All runs are real unless marked: 480 phones and three keepers in one process, with 20 s of load. Other work shared the machine, and often the same cores.
 The runs that measured only goodput ended 1 or 3 s after the load, and so were not judged.
@@ -61,3 +61,27 @@ The walk now keeps the lacking IDs in a sorted list, and finds the same bundles.
 
 - Count the messages that are packed twice, and the gaps of readers of slices, to test the guess.
 - Let a walk read a bundle's cites and message IDs without restoring its messages. Restoring took another 15% of the CPU in the first run's drain.
+
+## The cause, and the drain without it
+
+The guess was right. In one run, later seats packed 2,115 of 11,200 messages a second time, because they [took a late packer for a stalled one](one-chain.md). In the first run with that fixed, 3 of 12,200 were packed twice, and the drain fell
+from 52 s to about 20 s. That build also had cheaper look-ups for parked bundles, and none of the later changes to walks or slices.
+
+These runs are real, on four cores of a machine that did other work. The new build is a04614c7, which has those later changes. The first three seeds alternated with 0fe3b940.
+
+| Seed | 0fe3b940 at 300 a second: goodput | At 900: goodput | Drain, s | New at 300: goodput | At 900: goodput | Drain, s | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 97 | 95 | Over 70 | 114 | 132 | 29 | 0.82 |
+| 102 | 87 | 97 | Over 70 | 111 | 120 | 25 | 0.70 |
+| 103 | 87 | 82 | 61 | 113 | 97 | 32 | 0.84 |
+| 104 to 110 | | | | | 101 to 132 | 25 to 35 | 0.72 to 1.01 |
+
+The ratio is the drain over the time that the backlog would take at 132,000 a second, which is the best goodput of any of these runs. So all ten meet the target of 1.25, and every promise held in all of them.
+The load of 900 offers 341,000 to 374,000 deliveries a second, which is 2.6 to 2.8 times that best, and three times the median. A backlog drains at about 195,000 a second, since readers then get full batches and nobody sends.
+
+Two other targets of this benchmark are still missed at that load:
+
+- **Goodput is 73 to 100% of that best,** against 90%. We did not separate the machine's varying speed from the product's. A profile is flat: system calls take a quarter of the CPU, and no part of the protocol takes a tenth.
+- **The slowest 1% of confirmations take 1.5 to 9.5 s,** against 1 s. The keepers share their cores with 480 phones, and each step of a deposit waits its turn.
+
+At 300 a second, which is just over capacity, the drain takes 5 to 7 s, against 12 to 21 s before. That is 1.1 to 1.4 times the small backlog over that seed's best goodput.

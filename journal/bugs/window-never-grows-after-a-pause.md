@@ -13,3 +13,9 @@
 | After | 481 | 592 | 817 | 415 |
 
 The run of seed 6 does not meet this fault.
+
+## What still misses the target of 700 ms
+
+With [a second fix](unlinked-packer-spreads-nothing.md), the scenario's own seed has 499 ms. Of ten other seeds, on that build or one a few commits earlier, seven have 369 to 499 ms. Seeds 6, 23 and 31 have 0.8, 1.7 and 4.9 s,
+and had 0.8, 0.9 and 4.1 s before this fix. Their sessions' windows are hardly ever full. In 23 and 31 the members count themselves as too few to follow, and the late messages are those of the stream's first 12 to 22 s.
+For the first eight of those no keeper carries the stream, and in seed 31 the first seat logs almost nothing for 4 s. We have not traced why. `TestASeedInWhichABusyAuthorsFirstSecondsAreLate` is expected to fail.
