@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // heavyStream is stream at about 100 KB a second.
@@ -33,6 +34,21 @@ func TestMirrorsGoOnServingBesideAPackerThatCannotFeedThemAll(t *testing.T) {
 	if wait := w.heavyStream(2*time.Second, members, func() {}); wait > 500*time.Millisecond {
 		t.Errorf("with %d mirrors a message waits for %v", before, wait)
 	}
+}
+
+// Mirrors read only from seats, though their own uplinks could feed each other.
+func TestMirrorsGoOnServingBesideThreeSeatsThatCannotFeedThemAll(t *testing.T) {
+	t.Parallel()
+	w, seats, members := busyCrowd(t)
+	serving := func() int { return len(mirrorsOf(w.keepers[fleet.Seats:], secret(1).Channel())) }
+	w.heavyStream(2*time.Second, members, func() {})
+	before := serving()
+	seats[0].SetKeeperUplink(3) // which carries the stream to the two other seats
+	seats[1].SetKeeperUplink(1)
+	seats[2].SetKeeperUplink(1)
+	least := before
+	w.heavyStream(6*time.Second, members, func() { least = min(least, serving()) })
+	unmet.Bound(t, least >= before, "only %d of %d mirrors serve", least, before)
 }
 
 func TestAPhoneThatTheFleetHasNoRoomForLinksBeforeItsBacklogEnds(t *testing.T) {
