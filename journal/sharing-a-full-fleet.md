@@ -59,3 +59,36 @@ The second form was kept, since a long backlog would otherwise hold links, and p
 
 Mirrors still copy their history before they serve, now evenly from two seats. An earlier trial that began them with 256 KB sent the sleepers to the seats, and was worse. While they copy, the fleet now says that it has no room.
 
+## Results
+
+These runs had their full length, settled, and kept every promise. Each is one run. Where a row names a seed, that is the seed after the changes, and the figure before is of seed 1. The runs after were on a build that also had the other changes of that day up to its start.
+
+| | Before | After | Target |
+| --- | --- | --- | --- |
+| `peak-asleep-triple.toml`, seed 7701: p99 wait, ms | 37,224 | 672 | 800 |
+| Its wasted share | 0.082 | **0.118** | 0.05 |
+| `peak-asleep-three.toml`, seed 7702: p99 wait, ms | 901 | 415 | 450 |
+| Its wasted share, which has no target | 0.095 | 0.137 | |
+| `peak-asleep.toml`, seed 7703: p99 wait, ms | 227 | 236 | 300 |
+| Its worst second, ms | 475, and 721 and 1,606 on other seeds | **983** | 700 |
+| Its line share, p50 and p10 | 0.50 and 0.37 | **0.48 and 0.36** | 0.6 and 0.45 |
+| Its wasted share | 0.033 | **0.040** | 0.03 |
+| `small-triple-collapse.toml`: p99 wait, s | 43 | **19** | |
+
+All other targets of the three scenarios were met. Shorter runs on further fresh seeds, which did not settle, gave 715 and 717 ms in Triple, and 384 ms in 100 s of `peak-asleep-three.toml`.
+Three such runs of `peak-asleep.toml`, with the packer's death moved to 25 s, had worst seconds of 467, 639 and 721 ms, each in the stream's first two seconds. A form of the tripled peak with 450 phones went from 12,321 to 889 ms.
+
+## What stands in the way
+
+**The worst second of `peak-asleep.toml`.** A second has about 2,000 deliveries to phones that no fault hits, so three late phones set its p99. On seed 7703 the worst is the stream's first second.
+Three phones had stayed in the mesh of the quiet channel without following, and had three or four neighbours when the stream began. On seed 3, cut to 50 s, the packer's return went from 1,376 to between 820 and 885 ms.
+What is left there is 13 such phones, while the carrier changes. Members of the mesh would have to follow beside their links whenever the fleet has room, as the core does. That was not tried.
+
+**Wasted bytes.** A phone that links early gets about 3 s of the stream from the mesh and from its last slice. It could end that slice at the lowest bundle that it has parked, which was not tried. The share was over its target before, too.
+
+**The line share** was under its target before. A guide that names no seat gives backlogs two keepers fewer, which may be why it is 0.02 lower. The two runs had different seeds, so that is not established.
+
+**Seats that are too thin for their mirrors.** In `small-triple-collapse.toml` the 18 mirrors and two siblings need 4.6 MB a second. While the mesh grows, its repairs take up to half of each seat's budget, and the three seats together sent 2.2 to 4.7.
+The mirrors fell behind at every seat, and all stopped serving for about 5 s. The p50 was back under 0.5 s within 12 s, but some phones stayed behind until the burst ended.
+Seats that turned down repairs while their sessions were short did not prevent it. Mirrors would have to feed each other, which is a new design. `TestMirrorsGoOnServingBesideThreeSeatsThatCannotFeedThemAll` shows it, as an expected failure.
+That scenario's uplinks carry the tripled stream 24 times, where 1 Gbit/s carries it 600 times.
