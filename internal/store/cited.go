@@ -73,7 +73,8 @@ func (s *Store) firstLogged(ids []wire.ID) (first wire.ID) {
 func (s *Store) uncited(g *segment, count int) int {
 	s.followPacked()
 	free := count
-	for _, p := range s.retention.packed {
+	for _, id := range slices.SortedFunc(maps.Keys(s.retention.packed), wire.ID.Compare) { // the order decides which pages are read
+		p := s.retention.packed[id]
 		if at, _ := s.find(&p.first); at.segment == g && at.record < count {
 			free, s.retention.citedBy = min(free, at.record), max(s.retention.citedBy, p.through)
 		}
