@@ -12,7 +12,7 @@ def unbase64(text: str) -> bytes:
 
 
 class Service:
-    """Takes pushes at an address. With a VAPID key it checks each as RFC 8292 says. Like a real one, it keeps only the last push of a topic."""
+    """Takes pushes at an address. With a VAPID key it checks each as RFC 8292 says. Like a real one, it keeps only the last push of a topic, and all that have none."""
 
     def __init__(self, ip: str, vapid_key: str = ""):
         self.ip, self.url, self.vapid_key, self.status = ip, f"http://{ip}", vapid_key, 201
@@ -27,7 +27,7 @@ class Service:
                 status = service.status if service.authorized(self.headers.get("Authorization", "")) else 403
                 service.posts[status] += 1
                 if status == 201:
-                    service.waiting[self.path][self.headers["Topic"]] = body
+                    service.waiting[self.path][self.headers["Topic"] or body.hex()] = body
                 self.send_response(status), self.send_header("Content-Length", "0"), self.end_headers()
             def log_message(self, *_: object) -> None:
                 pass
