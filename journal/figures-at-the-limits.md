@@ -20,6 +20,24 @@ The table of [where the time goes](where-the-time-goes.md) is the state before t
 The first column is the testers' figures, on other seeds. The second comes from the builds that each entry names, and not from one commit.
 The fixes after the seventh release had made two of these worse before this work began: at 98400383 the return's worst second was 25 s, and `peak-asleep-three` had 901 ms (simulated, seed 1).
 
+## Three fresh seeds on one commit
+
+These are simulated, at 1ba7599e, with the seeds 8801 to 8803. Every run settled and kept every promise. The later commits change only the order of some reads in a trim.
+
+| | The three runs | Target |
+| --- | --- | --- |
+| `peak-asleep-triple`, p99, ms | 539 / 631 / 600 | 800 |
+| `peak-asleep`, p99, ms | 221 / 261 / 231 | 300 |
+| Its worst second, ms | 573 / 516 / **705** | 700 |
+| `peak-asleep-outage`, the worst second at the death, ms | 868 / 1,999 / **2,064** | 2,000 |
+| The same at the return | 1,475 / 1,475 / **5,758** | 2,000 |
+| `packer-over-the-limit`, p99, ms | 528 / 342 / 327 | 2,000 |
+| `slices-do-not-fit`, p99, s | 15.6 / 17.4 / 16.8 | 25 |
+| `thin-readers-turn-to-helpers`, p99, s | 1.2 / 2.2 / 2.4 | 3 |
+| `upload-after-a-pause`, p99, ms | **1,503** / 464 / 453 | 700 |
+
+The return on seed 8803 and the first seed of `upload-after-a-pause` are not traced. The three runs of `peak-asleep-three` had not ended when this was written.
+
 ## Overload, old beside new
 
 These are real runs of `bench/cmd/goodput` on an otherwise idle AMD EPYC, with 480 phones on four cores, six runs at once. 0fe3b940 and the new build ran alternately. The new one is 7cdb0b87 with [a short read leaving whole](sharing-a-full-fleet.md), as it does today.

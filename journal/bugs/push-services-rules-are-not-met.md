@@ -7,3 +7,4 @@
 - **A 429 with no `Retry-After`** brought 205 posts to ten endpoints in 30 s. From a service it now counts as a minute's wait, and there are 10 (real). The operator's own gateway is retried as before, since ntfy's limits refill within seconds.
 - **One dead host behind a proxy** switched the route for all hosts under its wildcard, which delayed their pushes by 5 s. The route is now kept for each host.
 - **Tests.** `webpush/servicerules_test.go`, `TestOnlyTheFirstPushOfAChannelOrAMentionIsOneThatMustArrive`, and the cases `each_mention_outlasts_fcms_four_topics`, `mention_is_prompt_after_a_lively_minute_at_fcm`, `throttling_service_is_spared` and `dead_push_host_delays_no_other_behind_proxy` in `pushes`.
+- **The cases' older mock** filed all pushes with no `Topic` under one key, so `promises/mentions_outlive_keepers` and `promises/mentions_meet_other_features` failed. RFC 8030 lets a push replace another only by its topic. The mock now keeps them all, and both cases pass with their checks unchanged.
