@@ -3,13 +3,13 @@ package nodetest
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 
 	"kestrel.example/skein"
 	"kestrel.example/skein/internal/folder"
 	"kestrel.example/skein/internal/format/seal"
 	"kestrel.example/skein/internal/format/wire"
-	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/internal/store/disk"
 )
 
@@ -73,18 +73,18 @@ func withPayloads(t testing.TB, inv skein.Invite, count, perBundle int, draft fu
 	return m
 }
 
-// StopAndFindBundles stops the member, and returns a function that says which record of its log holds a message.
-func (m *Member) StopAndFindBundles() func(skein.ID) store.Cursor {
+// StopAndFindBundles stops the member, and returns a function that says whether a bundle in its log has packed two messages together.
+// Two seats may have packed the same message, so that need not be the bundle which has logged it.
+func (m *Member) StopAndFindBundles() (together func(a, b skein.ID) bool) {
 	channel := wire.ChannelID(m.ID())
 	m.Stop()
 	locked := Must(disk.OS(m.Dir))
 	log := Must(folder.OnDisk(locked, wire.Direct{}, channel))
 	m.t.Cleanup(func() { Check(errors.Join(log.Close(), locked.Close())) })
-	return func(id skein.ID) store.Cursor {
-		at, found := log.Locate(wire.ID(id))
-		if !found {
-			m.t.Fatalf("the log lacks %v", id)
-		}
-		return at
+	return func(a, b skein.ID) bool {
+		return slices.ContainsFunc(Must(log.List(wire.ID{}, wire.MaxHeight, make([]wire.ID, 0, 1<<10))), func(id wire.ID) bool {
+			packed := log.Get(id).Contents.Messages // with those that the record omits, since the log has them
+			return slices.Contains(packed, wire.ID(a)) && slices.Contains(packed, wire.ID(b))
+		})
 	}
 }

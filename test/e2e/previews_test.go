@@ -233,10 +233,10 @@ func checkSkip(t *testing.T, apart bool) {
 	}
 	Eventually(t, "Bob's message at Ann", func() bool { return slices.Contains(Texts(wholeLog(p.Ann)), "unsent") })
 
-	bundleOf, first := p.Bob.StopAndFindBundles(), log[slices.Index(texts, "m121")].ID
+	together, first := p.Bob.StopAndFindBundles(), log[slices.Index(texts, "m121")].ID
 	for _, m := range log {
-		if slices.Contains(Numbered(11, 120), string(m.Payload)) && bundleOf(m.ID) != bundleOf(first) {
-			t.Errorf("%s is in the log, and has not come in the bundle of m121", m.Payload)
+		if slices.Contains(Numbered(11, 120), string(m.Payload)) && !together(m.ID, first) {
+			t.Errorf("%s is in the log, and shares no bundle with m121", m.Payload)
 		}
 	}
 }

@@ -65,6 +65,7 @@ func (c *Channel) takes(a *fetch.Arrival) bool {
 		if c.graph.Awaits(b.ID) && c.store.Has(b.ID) {
 			c.planRecheck()
 		}
+	case c.leavesOut(b):
 	case c.doubts.Holds(c.now(), a):
 	case c.history.MayPrecedeJoin(c.now(), a.From, b.ID, c.watermark.DoubtedCites(b)):
 		c.planUpkeep(0)
@@ -172,7 +173,7 @@ func (c *Channel) keep(a *fetch.Arrival, live bool) {
 		c.merge.Parked(now, b, c.fetcher.Behind() >= farBehind)
 	}
 	evicted := c.graph.Evicted
-	c.retryLaterIf(c.graph.Add(b, origin))
+	c.retryLaterIf(c.graph.Add(c.watermark.WithoutSkipped(b), origin))
 	if carried && !a.History {
 		// One that was known of for long shows only that the member trails the stream.
 		c.stream.Heard(now, !c.graph.Holds(b.ID) && c.graph.Evicted == evicted && a.Age < progress.Silence)

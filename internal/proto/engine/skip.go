@@ -186,7 +186,7 @@ func (c *Channel) awaitOwnUnderSkip(b *wire.Bundle) error {
 // withRestOfSkip returns the next skip marker, and the one after it if the two are a skip. Nothing may be delivered between those:
 // the first gives up previewed messages, and only the second has the cut that marks their ancestors late.
 func (c *Channel) withRestOfSkip(next store.SkipMarker) []store.SkipMarker {
-	if all := c.store.Unapplied(); next.Reason == store.Previewed && len(all) > 1 && all[1].Reason == store.SkippedAhead {
+	if all := c.store.Unapplied(); next.Reason == store.Previewed && len(all) > 1 && all[1].Reason == store.SkippedAhead && all[1].Floor > 0 {
 		return all[:2]
 	}
 	return []store.SkipMarker{next}
@@ -209,6 +209,23 @@ func (c *Channel) dropSkipped() {
 		c.keepOwn(b)
 	}
 	c.fetcher.DropUnder(c.store.SkipState().SkipUnder, func(id wire.ID) bool { return c.watermark.Needs(id) || c.mender.Wants(id) })
+}
+
+// leavesOut reports whether b is dropped, since it holds skipped messages. If it also has other uses, it is fetched again once those are gaps.
+func (c *Channel) leavesOut(b *wire.Bundle) bool {
+	if c.mender.Mending() {
+		return false
+	}
+	gaps := c.watermark.SkippedIn(b)
+	whole := slices.Contains(gaps, b.ID)
+	if gaps = slices.DeleteFunc(gaps, c.store.GivenUp); len(gaps) == 0 {
+		return whole
+	}
+	if w := (store.SkipMarker{Reason: store.SkippedAhead, Gaps: gaps}); !c.alreadySkips(w) {
+		c.store.AddSkipMarker(w)
+	}
+	c.planReview()
+	return true
 }
 
 // SkippedOver reports whether id is a gap that a skip has made.

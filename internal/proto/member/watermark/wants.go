@@ -43,6 +43,8 @@ func (h *Watermark) Wants(id wire.ID) Want {
 		return AsMessage
 	case verdict == store.Unsure: // The member no longer remembers IDs this old, so it may have received this one since.
 		return IfOffered
+	case h.store.Reason(id) == store.SkippedAhead: // a keeper has it, so no leaver holds the last copy
+		return Unwanted
 	case h.outsideSkippedHistory(id):
 		return AsMessage
 	case h.keeps() || h.Standing(id) == Declined:
