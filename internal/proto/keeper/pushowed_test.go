@@ -128,6 +128,27 @@ func TestASlowSubscriptionIsOwedWhatWasKeptMeanwhile(t *testing.T) {
 	}
 }
 
+func TestASlowSubscriptionIsOwedItsPushesWhateverThePhonesClockSays(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{20 * time.Second, 2 * time.Minute, -2 * time.Minute} {
+		for _, target := range []push.Target{{Endpoint: "bob"}, push.Target{Endpoint: "bob"}.OnlyMentions()} {
+			w := newPushWorld(t)
+			must(0, w.bob.subscribe(""))
+			old := must(w.ann.Submit(w.now, "", []byte("@bob, earlier"), []wire.Key{wire.KeyOf(w.bob.phone.key)}))
+			w.run(10 * time.Second)
+			w.bob.phone.cutOff, w.bob.phone.skew = true, skew
+			w.bob.Subscribe(w.now, target, func(error) {})
+			w.run(time.Second)
+			sent := must(w.ann.Submit(w.now, "", []byte("@bob"), []wire.Key{wire.KeyOf(w.bob.phone.key)}))
+			w.run(20 * time.Second)
+			w.bob.phone.cutOff = false
+			if w.run(time.Minute); !slices.Contains(w.taken[target.Endpoint], sent.ID) || slices.Contains(w.taken[target.Endpoint], old.ID) {
+				t.Errorf("with a clock that is off by %v, %s got %v, and is owed only %v", skew, target.Endpoint, w.taken[target.Endpoint], sent.ID)
+			}
+		}
+	}
+}
+
 func TestASlowSubscriptionIsOwedItsPushesBesideAnotherDeviceOfItsKey(t *testing.T) {
 	t.Parallel()
 	for _, target := range []push.Target{{Endpoint: "bob"}, push.Target{Endpoint: "bob"}.OnlyMentions()} {

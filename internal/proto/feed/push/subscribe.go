@@ -36,13 +36,27 @@ func (r Rider) Append(b []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(wire.AppendIDs(b, r.Known), r.Sweep), uint64(min(r.Waited, stale).Milliseconds()))
 }
 
-// Answer is a keeper's to such a call. The zero Answer says that the subscription is on disk.
+// Answer is a keeper's to such a call. With no refusal and no serial, it says that the subscription is on disk.
 type Answer struct {
 	Refusal fleet.Refusal
 	// Serial, unless 0, is one that will do in place of the call's.
 	Serial uint64
 	// Held goes with fleet.NotSubscribed. It is the device's latest word, encoded, if the keeper has one.
 	Held []byte
+	// Reach, unless 0, says that pushes are owed for what was kept in so long before the answer. A call that began earlier
+	// tries again, and says how long it has waited.
+	Reach time.Duration
+}
+
+// Append appends what follows the refusal.
+//
+//	serial | held, or else reach in ms
+func (a Answer) Append(b []byte) []byte {
+	b = append(binary.AppendUvarint(b, a.Serial), a.Held...)
+	if a.Reach != 0 {
+		b = binary.AppendUvarint(b, uint64(a.Reach.Milliseconds()))
+	}
+	return b
 }
 
 // ParseHeld reads the Held of an answer, or returns the zero Subscription.
@@ -134,7 +148,14 @@ func (p *Pusher) write(now mono.Time, row *subscriber, lag time.Duration, done f
 			p.oweSince(now, stored, row.waited)
 		}
 	}
-	p.waiting = append(p.waiting, func(refusal fleet.Refusal) { done(Answer{Refusal: refusal}) })
+	since := min(int64(row.Serial), wall.Add(-row.waited).UnixMilli())
+	p.waiting = append(p.waiting, func(refusal fleet.Refusal) {
+		answer := Answer{Refusal: refusal}
+		if refusal == 0 && row.wantsPushes() {
+			answer.Reach = max(p.channel.Wall().Sub(time.UnixMilli(since)), time.Millisecond)
+		}
+		done(answer)
+	})
 	p.save()
 }
 

@@ -31,7 +31,7 @@ func (a *attachment) request(seat int) (kind, []byte) {
 	return kindTicket, slices.Concat(a.ticket, a.recordSync.Answer(a.questions[seat]))
 }
 
-func (a *attachment) read(seat int, answer *wire.Reader) progress {
+func (a *attachment) read(_ mono.Time, seat int, answer *wire.Reader) progress {
 	if a.recordSync == nil {
 		return handedOver
 	}
@@ -61,7 +61,7 @@ func Probe(now mono.Time, config Config, list *fleet.List, wait time.Duration) *
 
 func (probe) request(int) (kind, []byte) { return kindLook, nil }
 
-func (probe) read(int, *wire.Reader) progress { return handedOver }
+func (probe) read(mono.Time, int, *wire.Reader) progress { return handedOver }
 
 func (p probe) outcome(now mono.Time, e *QuorumCall, _ bool, refusal fleet.Refusal) (bool, fleet.Refusal) {
 	has := func(v voter) bool { return v.refusal == fleet.Opening || v.refusal == fleet.Barred }
@@ -87,7 +87,7 @@ func Notify(now mono.Time, config Config, list *fleet.List, records []byte) *Quo
 
 func (n notice) request(int) (kind, []byte) { return kindRecords, appendSized([]byte{0}, n) }
 
-func (notice) read(_ int, answer *wire.Reader) progress {
+func (notice) read(_ mono.Time, _ int, answer *wire.Reader) progress {
 	if answer.Byte() == 1 {
 		return storing
 	}

@@ -27,7 +27,7 @@ func (a *audit) request(int) (kind, []byte) {
 	return kindDeposit, slip{id: a.id, explicit: true}.append(nil)
 }
 
-func (a *audit) read(seat int, answer *wire.Reader) progress {
+func (a *audit) read(_ mono.Time, seat int, answer *wire.Reader) progress {
 	a.lacks[seat] = !readReceipt(answer, nil).given()
 	return handedOver
 }

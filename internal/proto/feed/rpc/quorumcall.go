@@ -20,7 +20,7 @@ type QuorumCall struct {
 type parcel interface {
 	request(seat int) (kind, []byte)
 	// read takes an answer that has no refusal.
-	read(seat int, answer *wire.Reader) progress
+	read(now mono.Time, seat int, answer *wire.Reader) progress
 	// outcome may overrule that of the keepers' answers so far.
 	outcome(now mono.Time, e *QuorumCall, accepted bool, refusal fleet.Refusal) (bool, fleet.Refusal)
 }
@@ -75,16 +75,13 @@ func (e *QuorumCall) offer(now mono.Time, seat int) {
 	k, fields := e.parcel.request(seat)
 	e.voters[seat].call = e.call(now, seat, k, fields, func(now mono.Time, s standing, rest *wire.Reader) {
 		if e.voters[seat].answered(now, s); s.refusal == 0 {
-			switch e.parcel.read(seat, rest) {
+			switch e.parcel.read(now, seat, rest) {
 			case handedOver:
 				e.accepted[seat] = true
 			case wantsMore:
 				e.voters[seat] = voter{}
 			case storing:
 			case changed:
-				if word, ok := e.parcel.(*subscription); ok {
-					word.redated(now)
-				}
 				e.restart(now, e.list)
 			}
 		} else if amendment, ok := e.parcel.(*subscription); ok && s.refusal == fleet.NotSubscribed {

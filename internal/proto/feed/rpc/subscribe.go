@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -42,6 +41,8 @@ type subscription struct {
 	rider  push.Rider
 	// It was first offered at beganAt. AcceptedAt is since when two keepers have it, or mono.Never.
 	beganAt, acceptedAt mono.Time
+	// margin is added to the wait that it states. It grows with each try that comes too late again, so that a slow line ends the call too.
+	margin time.Duration
 	// held is the latest of the device's words that keepers have shown, in place of the one that it amends.
 	held push.Subscription
 }
@@ -107,11 +108,26 @@ func (s *subscription) request(int) (kind, []byte) {
 	return kindSubscribe, s.rider.Append(s.Append(nil))
 }
 
-// redated follows a keeper's change of the serial. The keeper cannot tell a slow call from a wrong clock, so a slow one
+func (s *subscription) read(now mono.Time, _ int, answer *wire.Reader) progress {
+	serial, reach := answer.Uvarint(), time.Duration(optional(answer))*time.Millisecond
+	switch waited := min(now.Sub(s.beganAt), time.Hour); {
+	case serial != 0:
+		s.redate(serial, waited)
+	case reach != 0 && waited-reach >= slowCall: // a fast clock has hidden the wait from the keeper
+		s.rider.Waited = waited + s.margin
+		s.margin = 2*s.margin + slowCall
+	default:
+		return handedOver
+	}
+	s.acceptedAt = mono.Never
+	return changed
+}
+
+// redate takes the serial that a keeper names. The keeper cannot tell a slow call from a wrong clock, so a slow one
 // tries once more with the time at which it began, by that keeper's clock. If another device of its key has subscribed
 // since, the serial must be later than that one's, and only the rider says from when pushes are owed.
-func (s *subscription) redated(now mono.Time) {
-	waited := min(now.Sub(s.beganAt), time.Hour)
+func (s *subscription) redate(serial uint64, waited time.Duration) {
+	s.Serial = serial
 	if waited < slowCall {
 		return
 	}
@@ -121,18 +137,10 @@ func (s *subscription) redated(now mono.Time) {
 	s.rider.Waited = waited
 }
 
-func (s *subscription) read(_ int, answer *wire.Reader) progress {
-	if serial := answer.Uvarint(); serial != 0 {
-		s.Serial, s.acceptedAt = serial, mono.Never
-		return changed
-	}
-	return handedOver
-}
-
 func (d *Handler) answerSubscriber(request session.Request) func(push.Answer) {
 	return func(a push.Answer) {
 		head := standing{refusal: a.Refusal, list: d.keeper.List().Number}.append(nil)
-		request.Answer(append(binary.AppendUvarint(head, a.Serial), a.Held...))
+		request.Answer(a.Append(head))
 	}
 }
 
