@@ -30,29 +30,32 @@ const (
 // remote address to the same port. A socket that came from [Wrap] stays one port, since its maker may have set options on it.
 // Afterwards only the ports may read, and Close closes them all.
 //
-// The first socket was bound without SO_REUSEPORT, so a second server on the same address still fails to start.
+// The socket was bound without SO_REUSEPORT, so a second server on the same address fails to start. It is replaced here,
+// since the option must precede the bind: Linux does not insist on that, but gVisor does.
 func (s *Socket) Split(count int) ([]Port, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	first := s.port.Load()
-	ports := []Port{newBatchPort(s, first.UDPConn)}
+	exclusive := s.port.Load()
 	if !s.owned {
-		return ports, nil
+		return []Port{newBatchPort(s, exclusive.UDPConn)}, nil
 	}
 	s.owned = false // a replacement would not share the address
-	if err := sharePort(first.raw); err != nil {
+	// The option is set all the same, since a child process that is just starting may hold the socket open for a moment.
+	if err := errors.Join(sharePort(exclusive.raw), exclusive.Close()); err != nil {
 		return nil, err
 	}
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return sharePort(raw) }}
-	for len(ports) < count {
+	ports := make([]Port, count)
+	for i := range ports {
 		bound, err := config.ListenPacket(context.Background(), "udp", s.local.String())
 		if err != nil {
 			return nil, err
 		}
 		conn := bound.(*net.UDPConn)
 		s.tune(conn)
-		s.further, ports = append(s.further, conn), append(ports, newBatchPort(s, conn))
+		s.further, ports[i] = append(s.further, conn), newBatchPort(s, conn)
 	}
+	s.port.Store(newPort(s.further[0]))
 	return ports, nil
 }
 

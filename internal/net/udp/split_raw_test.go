@@ -84,6 +84,22 @@ func TestASecondServerCannotBindASplitAddress(t *testing.T) {
 	}
 }
 
+// Linux lets a socket share its address after the bind, but gVisor does not.
+func TestNoPortWasBoundBeforeItSharedItsAddress(t *testing.T) {
+	s, err := Listen(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	exclusive := s.port.Load().raw
+	if _, err := s.Split(2); err != nil {
+		t.Fatal(err)
+	}
+	if err := exclusive.Control(func(uintptr) {}); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("the socket that was bound without SO_REUSEPORT is still open: %v", err)
+	}
+}
+
 func TestABatchArrivesAsItsPacketsAroundThoseThatFail(t *testing.T) {
 	_, ports := split(t, "127.0.0.1:0", 1)
 	conn := caller(t)
