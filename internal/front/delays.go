@@ -34,7 +34,7 @@ func (g *Group) Delays() (sum Delays) {
 func (f *front) timedPost(c class, request []byte) session.Poster {
 	var into *latency.Histogram
 	switch {
-	case c == deposits:
+	case c == deposits && !rpc.AsksOnlyForReceipt(request):
 		into = &f.delays.Deposits
 	case c == backlogs:
 		into = &f.delays.Backlogs

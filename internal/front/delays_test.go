@@ -1,11 +1,15 @@
 package front
 
 import (
+	"bytes"
 	"math"
 	"testing"
 	"time"
 
 	"kestrel.example/skein/internal/base/latency"
+	"kestrel.example/skein/internal/format/fleet"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 )
 
 func TestADepositsDelayCountsItsWaitsInTheSocketTheQueueAndTheCommit(t *testing.T) {
@@ -39,5 +43,21 @@ func TestADepositsDelayCountsItsWaitsInTheSocketTheQueueAndTheCommit(t *testing.
 		check("deposits", delays.Deposits, 1, socket+queue+commit)
 		check("waits in the queue", delays.Queue, 2, queue)
 		check("looks", delays.Looks, 0, 0)
+	})
+}
+
+// A phone uploads a long message to one keeper, and asks the other two for a receipt meanwhile.
+func TestADepositWithNoMessageIsNotTimed(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		keeper := fleet.Keeper{Key: wire.KeyOf(keeperKey)}
+		call := rpc.DepositChainCall(wire.Secret{}, wire.Key{}, keeper, []*wire.Bundle{{ID: wire.ID{Height: 1}}}, func(bool) {})
+		call.Request = append(bytes.TrimSuffix(call.Request, []byte{1, 0}), 0) // no bundle, in place of an empty one
+		b.phone.Call(b.now(), call)
+		b.converse(time.Second)
+		(<-b.steps).Requests[0].Answer(nil)
+		b.Release()
+		if b.converse(time.Millisecond); b.Delays().Deposits.Seconds != 0 {
+			t.Errorf("the wait for the phone's upload counts as %.3f s of the keeper's", b.Delays().Deposits.Seconds)
+		}
 	})
 }

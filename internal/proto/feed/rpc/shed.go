@@ -36,6 +36,14 @@ func ClassOf(request []byte) Class {
 // IsLook reports whether a request asks for a channel's heads, as a phone does when it wakes.
 func IsLook(request []byte) bool { return kindOf(request) == kindLook }
 
+// AsksOnlyForReceipt reports whether a request is a deposit with no message. It waits while the message comes by another way.
+func AsksOnlyForReceipt(request []byte) bool {
+	r := wire.NewReader(request)
+	k, _, _ := readHeading(&r)
+	_, _, bundles := r.ID(), r.Uvarint(), r.Uvarint()
+	return k == kindDeposit && bundles == 0 && r.Err() == nil
+}
+
 func kindOf(request []byte) kind {
 	if len(request) == 0 {
 		return 0
