@@ -7,9 +7,10 @@ import (
 
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/net/session"
 )
 
-// Only one keeper hears the moderator, so Sam has his new role while the other two still refuse him.
+// Only one keeper hears the moderator, or has a link to Sam. So Sam has his new role while the other two still refuse him.
 func TestAWriterIsNotCalledBannedByKeepersThatLackTheLifting(t *testing.T) {
 	t.Parallel()
 	w := newOwnedWorld(t)
@@ -17,7 +18,7 @@ func TestAWriterIsNotCalledBannedByKeepersThatLackTheLifting(t *testing.T) {
 	w.setRole(sam.phone.Key(), record.None)
 	sam.phone.Sleep(w.now)
 	w.hold = func(p packet) bool {
-		return (p.to == w.keepers[1].addr || p.to == w.keepers[2].addr) && p.from != sam.phone.addr
+		return (p.to == w.keepers[1].addr || p.to == w.keepers[2].addr) && (p.from != sam.phone.addr || !session.Owns(p.data))
 	}
 	w.setRole(sam.phone.Key(), record.Writer)
 	sam.phone.Wake(w.now)

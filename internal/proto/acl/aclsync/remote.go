@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/record"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/acl/policy"
 )
 
 // A member on a visit has no links. It puts all that it would ask a neighbour into one question to a keeper:
@@ -97,9 +98,13 @@ func (e *Exchange) Credentials() []byte {
 	return e.CredentialsOf(e.Self)
 }
 
-// CredentialsOf returns those of a key as an answer, without the long ones.
-func (e *Exchange) CredentialsOf(key wire.Key) []byte {
-	return e.encode(true, slices.DeleteFunc(e.State.Credentials(key), isLong))
+// CredentialsOf returns those of some keys as an answer, without the long ones. It leaves out all parts of a Lower, which count only together.
+func (e *Exchange) CredentialsOf(keys ...wire.Key) []byte {
+	var records []*record.Record
+	for _, key := range keys {
+		records = append(records, e.State.Credentials(key)...)
+	}
+	return e.encode(true, slices.DeleteFunc(records, func(r *record.Record) bool { return isLong(r) || policy.IsPart(r) }))
 }
 
 // readAnswer splits one up. Rest is nil if it has no sequel.

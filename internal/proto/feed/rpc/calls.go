@@ -38,6 +38,7 @@ import (
 //	loan       a wish, refused heads, lent bundles     what is wanted, offered heads, lent bundles, an order
 //	part       some bytes of a long bundle             how many of them it has
 //	withheld   IDs                                     those that it holds, and may not serve for now
+//	ban        nothing                                 if it refuses the client: the records that say why
 //	guide      nothing, or 1 from a newcomer           the channel's Guide, if it has one
 //	ephemeral  the frame of an ephemeral message       nothing
 
@@ -62,6 +63,7 @@ const (
 	kindLoan kind = 30 // 22 was an earlier form
 
 	kindWithheld    kind = 34 // 32 was a second kind of watch
+	kindBan         kind = 37
 	kindRead        kind = 40
 	kindLongRecords kind = 44
 	kindGuide       kind = 46
@@ -106,7 +108,7 @@ func (p proof) equal(other proof) bool { return hmac.Equal(p[:], other[:]) }
 
 // standing begins every answer.
 type standing struct {
-	// refusal, unless 0, also ends it.
+	// refusal, unless 0, also ends it, but for the answers to a subscription and about a ban.
 	refusal fleet.Refusal
 	view    fleet.View
 	// list is the number of the keeper's list.

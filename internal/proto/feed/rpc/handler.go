@@ -116,6 +116,8 @@ type waiter struct {
 	older bool
 	// reviewAt is when a deposit must be looked at again, if no commit comes first.
 	reviewAt mono.Time
+	// forwardedAt is when a sibling passed a deposit on, or 0 if that is a phone's.
+	forwardedAt mono.Time
 }
 
 // NewHandler returns the handler of the channel with that link secret.
@@ -160,8 +162,12 @@ func (d *Handler) serve(now mono.Time, k kind, shown proof, request session.Requ
 	if k == kindWithheld {
 		return d.tellWithheld(request, r)
 	}
+	if k == kindBan {
+		d.showBan(request)
+		return 0
+	}
 	if _, refusal := d.backend.Standing(request.From()); refusal != 0 {
-		return d.explainBan(k, request.From(), refusal)
+		return d.explainBan(k, request.From(), refusal, r)
 	}
 	switch k {
 	case kindLook:
@@ -334,6 +340,9 @@ func (d *Handler) awaitReceipt(now mono.Time, request session.Request, s slip, b
 		s.wait = 0
 	}
 	w := waiter{Request: request, until: now.Add(s.wait), id: s.id, holes: s.holes, older: !s.explicit && s.holes == 0}
+	if brought && d.keeper.List().Index(request.From()) >= 0 {
+		w.forwardedAt = now
+	}
 	if settled := d.settle(now, &w, len(d.deposits) == maxWaiting); !settled {
 		d.deposits = append(d.deposits, w)
 	}
@@ -370,6 +379,9 @@ func (d *Handler) settle(now mono.Time, deposit *waiter, must bool) bool {
 		c.holes = d.holes()
 	} else if c.wholeFrom = 0; d.backend.Declines(w.id) {
 		c.wholeFrom = wire.MaxHeight
+	}
+	if w.forwardedAt != 0 {
+		d.keeper.Allowance().Forwarded.Observe(now.Sub(w.forwardedAt))
 	}
 	d.answer(w.Request, c.append(nil, w.holes))
 	return true

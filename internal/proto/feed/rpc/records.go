@@ -26,6 +26,7 @@ type RecordSync interface {
 	CheckAttacher(key wire.Key) error
 	Digest() uint64
 	Credentials() []byte
+	CredentialsOf(keys ...wire.Key) []byte
 	Question(compare bool) []byte
 	Answer(question []byte) []byte
 	TakeAnswer(now mono.Time, answer []byte) (brought, whole bool, digest uint64)
@@ -41,6 +42,7 @@ type RecordSync interface {
 type records [fleet.Seats]uint64
 
 type recording struct {
+	banAsking
 	// announced is what watches have named.
 	announced records
 	// stored holds the digest of the member's records that each keeper is known to have on disk.
@@ -117,6 +119,7 @@ func (v *Client) RecordsKept() bool {
 func (v *Client) stopRecording() {
 	v.Sessions.Cancel(v.question)
 	v.stopDownload()
+	v.stopAskingForBans()
 	for _, showing := range v.showing {
 		v.Sessions.Cancel(showing.call)
 	}

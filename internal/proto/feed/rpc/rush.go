@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/flow"
+	"kestrel.example/skein/internal/base/latency"
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/wire"
@@ -45,6 +46,8 @@ type Allowance struct {
 	Unsent int
 	// Egress counts what its readers take of its budget.
 	Egress feed.Egress
+	// Forwarded holds how long it took to answer the deposits that siblings have passed on. Its fronts time those of phones.
+	Forwarded latency.Histogram
 	// links meters the packets of its links, and its long pages. The last page's turn ends at pagesUntil.
 	links      flow.Meter
 	pagesUntil mono.Time
