@@ -25,6 +25,10 @@ const copySource = "x-amz-copy-source"
 // forbidden are, in order, the headers that make a PUT do more than store its body. The second has MinIO unpack an archive over other objects.
 var forbidden = []string{copySource, "x-amz-meta-snowball-auto-extract"}
 
+// forwardedPrefix names a start of the path that a proxy has removed. SeaweedFS puts that back only to check the signature,
+// so a client that removes the bucket's name itself could write to another bucket.
+const forwardedPrefix = "x-forwarded-prefix"
+
 // A dialect is a way to sign a URL so that a store refuses it with any of those headers. Each store accepts only its own.
 type dialect int
 
@@ -33,6 +37,8 @@ const (
 	unlisted dialect = iota
 	// listed lists them as signed, and leaves them out of the signature. SeaweedFS verifies just those listed headers that a request has.
 	listed
+	// unprefixed is listed, and forbids forwardedPrefix too. A store behind a proxy that sends that header refuses it.
+	unprefixed
 	// emptied signs them as empty, and gives that value in the query. MinIO looks there for a signed header that a request lacks.
 	emptied
 )
@@ -68,6 +74,9 @@ func (b bucket) presign(op operation, d dialect, keys aws.Credentials, now time.
 	names := slices.Sorted(maps.Keys(signed))
 	if d != unlisted {
 		names = append(names, forbidden...)
+	}
+	if d == unprefixed {
+		names = append(names, forwardedPrefix)
 	}
 	if d == emptied {
 		for _, name := range forbidden {

@@ -67,7 +67,7 @@ func (p *prober) dialect(keys aws.Credentials) (dialect, error) {
 }
 
 func (p *prober) probe(ctx context.Context, keys aws.Credentials) (finding, error) {
-	for _, d := range []dialect{unlisted, listed, emptied} {
+	for _, d := range []dialect{unlisted, unprefixed, listed, emptied} {
 		address := p.bucket.presign(operation{method: http.MethodGet, object: probeObject}, d, keys, time.Now())
 		plain, err := p.accepts(ctx, address, http.Header{})
 		if err != nil {

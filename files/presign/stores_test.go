@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	neturl "net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -76,6 +78,11 @@ func TestAURLWritesOnlyItsOwnBodyToItsOwnObject(t *testing.T) {
 				}
 			}
 
+			_, url := ask(s.Signer, "elsewhere", 10)
+			if status, _ := send(http.MethodPut, strings.Replace(url, "/chat/", "/", 1), []byte("ten bytes."), http.Header{"X-Forwarded-Prefix": {"/chat"}}); status == http.StatusOK {
+				t.Error("a write whose bucket was given as a proxy's prefix went to another bucket")
+			}
+
 			s.Bucket += "/env=prod/a+b:c d"
 			odd := s.StartSigner(t, 0)
 			wrote := write(odd, "odd", []byte("text"), http.Header{})
@@ -105,5 +112,24 @@ func TestNoURLWritesUntilTheStoreHasAnswered(t *testing.T) {
 		if status, _ := ask(signer, "file", 0); status != http.StatusOK {
 			t.Errorf("beside a store that answers %d, a URL that reads got status %d", c.store, status)
 		}
+	}
+}
+
+func TestSeaweedFSTakesWritesBehindAProxyThatNamesItsPrefix(t *testing.T) {
+	t.Parallel()
+	s := s3test.Start(t)
+	store := Must(neturl.Parse(strings.TrimSuffix(s.Bucket, "/chat")))
+	proxy := httptest.NewServer(http.StripPrefix("/s3", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(store)
+		r.Out.Host = r.In.Host
+		r.Out.Header.Set("X-Forwarded-Prefix", "/s3")
+	}}))
+	defer proxy.Close()
+	s.Bucket = proxy.URL + "/s3/chat"
+	signer := s.StartSigner(t, 0)
+	wrote := write(signer, "plain", []byte("text"), http.Header{})
+	copied := write(signer, "copy", []byte("text"), http.Header{"X-Amz-Copy-Source": {"/chat/" + filesign.FileID([]byte("plain")).String() + "/0"}})
+	if _, content := read(signer, "plain"); content != "text" || copied != http.StatusForbidden {
+		t.Errorf("a write got status %d, a read %q, and a copy status %d", wrote, content, copied)
 	}
 }
