@@ -52,9 +52,13 @@ type Gateway struct {
 	routes routes
 	// params holds the names of the query parameters that are passed on from an endpoint.
 	params []string
+	// hasToken is true if authorize gives the operator's.
+	hasToken bool
+	identity identity
 }
 
 // NewGateway returns the gateway whose endpoints lie under a URL. Token, unless empty, is sent as a bearer token.
+// If the gateway is ntfy, the token goes only to its push topics, whose names begin with "up".
 //
 // A post carries only the query parameters "up", "unifiedpush", "auth" and "token" of its endpoint, and those that params names.
 // Members choose their endpoints, so name only parameters by which the gateway identifies a device.
@@ -67,7 +71,9 @@ func NewGateway(address, token string, params ...string) (*Gateway, error) {
 	if token = strings.TrimSpace(token); token != "" {
 		header = "Bearer " + token
 	}
-	return newGateway(base, func(string) (string, error) { return header, nil }, params), nil
+	g := newGateway(base, func(string) (string, error) { return header, nil }, params)
+	g.hasToken = header != ""
+	return g, nil
 }
 
 func parseBase(address string) (base *url.URL, ok bool) {
@@ -133,6 +139,9 @@ func (g *Gateway) Post(p push.Push) push.Result {
 	if g.service && a.status == http.StatusTooManyRequests {
 		result.Wait = cmp.Or(result.Wait, throttledWait)
 	}
+	if a.anonymous && result.Outcome == push.Refused {
+		result.Cause += `, since ntfy is shown the token only for topics that begin with "up"`
+	}
 	if shortened && (result.Outcome == push.Gone || result.Outcome == push.Refused) {
 		// The gateway has not seen the whole endpoint, so its answer must not end the subscription.
 		return push.Result{Outcome: push.Refused, Wait: result.Wait, Cause: fmt.Sprintf("the gateway answers %d to an endpoint whose query was shortened; --push-param lists the parameters to keep", a.status)}
@@ -144,6 +153,8 @@ func (g *Gateway) Post(p push.Push) push.Result {
 type answer struct {
 	status int
 	header http.Header
+	// anonymous is true if the token was withheld.
+	anonymous bool
 }
 
 func (a answer) result() push.Result {
@@ -192,6 +203,9 @@ func (g *Gateway) post(p push.Push) (answer, error) {
 	proxied := g.routes.proxied(request.URL.Host)
 	a, err := g.do(request)
 	g.routes.note(request.URL.Host, proxied, err == nil)
+	if err != nil || a.status >= http.StatusInternalServerError {
+		g.identity.doubt()
+	}
 	return a, err
 }
 
@@ -213,7 +227,8 @@ func (g *Gateway) do(request *http.Request) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
-	if header != "" {
+	anonymous := g.withholdsToken(request.URL)
+	if header != "" && !anonymous {
 		request.Header.Set("Authorization", header)
 	}
 	response, err := g.client.Do(request)
@@ -222,7 +237,7 @@ func (g *Gateway) do(request *http.Request) (answer, error) {
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 1<<16) // reading the body lets the connection be used again
-	return answer{response.StatusCode, response.Header}, nil
+	return answer{response.StatusCode, response.Header, anonymous}, nil
 }
 
 // Close closes the idle connections.

@@ -39,6 +39,9 @@ func TestOnlyEndpointsUnderTheGatewayAreAccepted(t *testing.T) {
 
 func TestStatusesBecomeOutcomesAndNoRedirectIsFollowed(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/health" {
+			return
+		}
 		if r.Header.Get("Authorization") != "Bearer token" || r.Header.Get("TTL") == "" || r.Header.Get("Content-Encoding") != "aes128gcm" {
 			t.Errorf("the headers are %v", r.Header)
 		}

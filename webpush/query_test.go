@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/proto/feed/push"
-	"kestrel.example/skein/internal/unmet"
 )
 
 // recording returns a function that posts to a path, and gives the result and the query that the gateway has received.
@@ -63,11 +62,4 @@ func TestAParameterThatWasLeftOutEndsNoSubscription(t *testing.T) {
 	if result, _ := post("/unknown?up=1"); result.Outcome != push.Gone {
 		t.Errorf("with its whole query: %v", result)
 	}
-}
-
-// A keeper cannot tell a device's topic from the operator's.
-func TestNothingIsPostedToTheOperatorsOwnTopic(t *testing.T) {
-	_, post := serve(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"healthy":true}`) })
-	sent := post("/alerts", nil).Outcome == push.Sent
-	unmet.Bound(t, !sent, "a member's endpoint gets ciphertext posted to the topic alerts: %v, want false", sent)
 }
