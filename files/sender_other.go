@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"kestrel.example/skein/internal/net/udp"
 )
 
 // sender makes requests, and follows no redirect.
@@ -18,12 +20,15 @@ type sender struct {
 	client *http.Client
 	// sourceFor returns the address from which a new connection to a peer would come. It is zero if that is not known.
 	sourceFor func(peer string) netip.Addr
+	// anySources returns the addresses from which the machine can reach the internet at all.
+	anySources func() []netip.Addr
 }
 
 func newSender(transport http.RoundTripper) sender {
-	s := sender{&http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, routedSource}
+	s := sender{&http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}, routedSource, udp.RouteSources}
 	if transport != nil { // it may choose its own network
 		s.sourceFor = func(string) netip.Addr { return netip.Addr{} }
+		s.anySources = func() []netip.Addr { return nil }
 	}
 	return s
 }
@@ -105,7 +110,10 @@ func (l *tcpLine) abandoned() bool {
 		return false
 	}
 	now := l.sourceFor(l.peer)
-	return now.IsValid() && now != l.source
+	if !now.IsValid() { // either there is no network, and this one may return, or the new one lacks the peer's IP version
+		return len(l.anySources()) > 0
+	}
+	return now != l.source
 }
 
 func (l *tcpLine) hangUp() {

@@ -27,7 +27,7 @@ var errNetworkLeft = errors.New("the machine has moved to another network")
 type line interface {
 	// moved reports whether the peer has acknowledged bytes since the last call.
 	moved() bool
-	// abandoned reports whether the machine would now reach the peer from another address.
+	// abandoned reports whether the machine would now reach the peer from another address, or has only a network that cannot.
 	abandoned() bool
 	// hangUp keeps later requests off this connection, and off the idle ones beside it.
 	hangUp()

@@ -73,28 +73,39 @@ func TestASlowUploadTakesOneTry(t *testing.T) {
 func TestARequestLeavesAConnectionOnANetworkThatTheMachineHasLeft(t *testing.T) {
 	t.Parallel()
 	for _, http2 := range []bool{false, true} {
-		var dead atomic.Pointer[string]
-		s, server := startStore(t, http2, func(_ http.ResponseWriter, r *http.Request) {
-			dead.CompareAndSwap(nil, &r.RemoteAddr)
-			_, _ = io.Copy(io.Discard, r.Body)
-			if *dead.Load() == r.RemoteAddr {
-				<-r.Context().Done()
-			}
-		})
-		var moved atomic.Bool
-		s.sender.sourceFor = func(peer string) netip.Addr {
-			if dead.Load() != nil && !moved.Swap(true) {
-				return netip.MustParseAddr("127.0.0.2")
-			}
-			return routedSource(peer)
-		}
-		ctx, cancel := context.WithTimeout(Context(t), stallTicks*stallTick*9/10)
-		if _, err := s.do(ctx, filesign.Request{Method: http.MethodPut}, []byte("part"), maxReply); err != nil {
-			t.Errorf("with HTTP/2 %t: %v", http2, err)
-		}
-		cancel()
-		server.CloseClientConnections()
+		leaveNetwork(t, http2, netip.MustParseAddr("127.0.0.2"))
 	}
+}
+
+func TestARequestLeavesAConnectionWhoseIPVersionTheNewNetworkLacks(t *testing.T) {
+	t.Parallel()
+	leaveNetwork(t, true, netip.Addr{})
+}
+
+// leaveNetwork silences a request's connection, and has the peer's route then begin at source.
+func leaveNetwork(t *testing.T, http2 bool, source netip.Addr) {
+	var dead atomic.Pointer[string]
+	s, server := startStore(t, http2, func(_ http.ResponseWriter, r *http.Request) {
+		dead.CompareAndSwap(nil, &r.RemoteAddr)
+		_, _ = io.Copy(io.Discard, r.Body)
+		if *dead.Load() == r.RemoteAddr {
+			<-r.Context().Done()
+		}
+	})
+	var moved atomic.Bool
+	s.sender.anySources = func() []netip.Addr { return []netip.Addr{netip.IPv6Loopback()} }
+	s.sender.sourceFor = func(peer string) netip.Addr {
+		if dead.Load() != nil && !moved.Swap(true) {
+			return source
+		}
+		return routedSource(peer)
+	}
+	ctx, cancel := context.WithTimeout(Context(t), stallTicks*stallTick*9/10)
+	if _, err := s.do(ctx, filesign.Request{Method: http.MethodPut}, []byte("part"), maxReply); err != nil {
+		t.Errorf("with HTTP/2 %t: %v", http2, err)
+	}
+	cancel()
+	server.CloseClientConnections()
 }
 
 type failingTransport struct {

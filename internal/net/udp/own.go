@@ -25,11 +25,11 @@ func OwnAddrs() []netip.Addr {
 			}
 		}
 	}
-	return rank(all, routeSources())
+	return rank(all, RouteSources())
 }
 
-// routeSources returns the addresses from which the host would send to the internet. Nothing is sent.
-func routeSources() (sources []netip.Addr) {
+// RouteSources returns the addresses from which the host would send to the internet. Nothing is sent.
+func RouteSources() (sources []netip.Addr) {
 	for _, far := range []string{"192.0.2.1:9", "[2001:db8::1]:9"} {
 		if conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(far))); err == nil {
 			sources = append(sources, conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap())

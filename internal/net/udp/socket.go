@@ -59,7 +59,7 @@ func Listen(addr *net.UDPAddr) (*Socket, error) {
 
 // Wrap takes over conn, which must not be connected. It is never replaced, since its maker may have set options on it.
 func Wrap(conn *net.UDPConn) *Socket {
-	s := &Socket{local: conn.LocalAddr(), nat64: nat64{prefix: wellKnownPrefix}, routes: routeSources()}
+	s := &Socket{local: conn.LocalAddr(), nat64: nat64{prefix: wellKnownPrefix}, routes: RouteSources()}
 	s.use(conn)
 	return s
 }
@@ -98,12 +98,12 @@ func (s *Socket) Close() error {
 func (s *Socket) NetworkChanged() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sources, s.nat64, s.routes = sources{preferred: s.sources.preferred}, nat64{prefix: wellKnownPrefix}, routeSources()
+	s.sources, s.nat64, s.routes = sources{preferred: s.sources.preferred}, nat64{prefix: wellKnownPrefix}, RouteSources()
 }
 
 // Moved reports whether the host's default routes have other addresses than at the last NetworkChanged.
 func (s *Socket) Moved() bool {
-	routes := routeSources()
+	routes := RouteSources()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !slices.Equal(routes, s.routes)

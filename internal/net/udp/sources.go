@@ -30,7 +30,7 @@ func (s *sources) age() {
 	if s.usual == nil {
 		s.usual = map[netip.Addr]bool{}
 	}
-	for _, addr := range routeSources() {
+	for _, addr := range RouteSources() {
 		s.usual[addr] = true
 	}
 }
