@@ -60,12 +60,14 @@ func TestWebReadsItsLogAfterAFirstSendHasFailedOnAFullQuota(t *testing.T) {
 func TestWebAnInterruptedCallOutlastsAFailedTakeover(t *testing.T) {
 	beginWeb(t)
 	s, p := startSite(t), newProfile(t)
-	leader, b := p.join(s), p.join(s)
+	leader, b := p.join(s), p.open(s.URL)
+	b.run(`void (window.RealWorker = Worker, window.tries = 0, window.Worker = function () { tries++; throw new Error("out of reach") })`)
+	b.run(`app.start({})`) // the other tab runs the node
 	b.run(`app.channel.send("before").then(({ id }) => app.channel.waitKept(id))`)
 	s.cut()
 	b.run(`app.channel.send("offline").then(({ id }) => { window.waiting = app.channel.waitKept(id); return app.channel.status() })`)
-	b.run(`void (window.RealWorker = Worker, window.tries = 0, window.Worker = function () { tries++; throw new Error("out of reach") })`)
 	leader.close()
+	b.run(`tries = 0`)
 	b.until("tries >= 3")
 	b.fails(`app.channel.status()`, "start_failed")
 	b.run(`void (window.Worker = RealWorker)`)

@@ -19,7 +19,7 @@ export class Connection {
   readonly #names: ReturnType<typeof namesOf>;
   readonly #channel: BroadcastChannel;
   readonly #lobby: BroadcastChannel;
-  readonly #resign: () => Promise<void>;
+  readonly #resign: () => void;
   readonly #calls = new Map<number, Call>();
   readonly #ended = new AbortController();
   #lastId = 0;
@@ -43,7 +43,7 @@ export class Connection {
     this.#lobby.onmessage = ({ data }: MessageEvent<InLobby>) => data.type === "started" && greet();
     greet();
     this.#resign = lead(start, (error) => {
-      if (!this.#storage || error.code === "storage_lost") void this.close(error);
+      if (!this.#storage || error.code === "storage_lost") this.close(error);
       else this.#failCalls(error, (call) => !call.run && !call.repeated); // a later call may find a worker that has started
     });
     for (const release of releases) this.ended.addEventListener("abort", release);
@@ -54,12 +54,12 @@ export class Connection {
     return this.#ended.signal;
   }
 
-  close(reason = new SkeinError("closed", "the node is closed")): Promise<void> {
+  close(reason = new SkeinError("closed", "the node is closed")): void {
     this.#failCalls(reason, () => true);
     this.#ended.abort(reason);
     this.#channel.close();
     this.#lobby.close();
-    return this.#resign();
+    this.#resign();
   }
 
   #receive(message: ToClient): void {
@@ -67,7 +67,7 @@ export class Connection {
       case "welcome":
         return this.#welcome(message.run, message.storage);
       case "refused":
-        return void this.close(new SkeinError(message.code, message.message));
+        return this.close(new SkeinError(message.code, message.message));
       case "chunk":
         return this.#calls.get(message.id)?.take(message.chunk);
       case "failed":
@@ -77,7 +77,7 @@ export class Connection {
 
   #welcome(run: string, storage: string): void {
     this.#storage ??= storage;
-    if (storage !== this.#storage) return void this.close(new SkeinError("storage_lost", STORAGE_LOST));
+    if (storage !== this.#storage) return this.close(new SkeinError("storage_lost", STORAGE_LOST));
     if (run === this.#run) return;
     this.#run = run;
     void outlive(this.#names.run(run)).then(() => {

@@ -19,8 +19,6 @@ export interface Exchange {
 export interface Program {
   /** The ID of its folder. */
   storage: string;
-  /** A file that exists for as long as that folder does. */
-  marker: string;
   serve(exchange: Exchange): void;
   hasKey(seed: Bytes): boolean;
 }
@@ -33,6 +31,6 @@ export interface Host {
   filesToken: string;
   ready(program: Program): void;
   failed(code: ErrorCode, message: string): void;
-  /** The browser has deleted the folder. */
-  gone(): void;
+  /** Reports whether the browser has deleted the folder, and then ends the worker. It rejects if the browser cannot tell. */
+  deleted(): Promise<boolean>;
 }

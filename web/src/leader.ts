@@ -1,63 +1,68 @@
-// A tab's turns at running the worker. Only a dedicated worker may use files synchronously, so a SharedWorker cannot do that.
+// A tab's worker, which queues for its turn at running the node. Only a dedicated worker may use files synchronously, so a
+// SharedWorker cannot do that. The page itself does not queue, since it would get its turn even while a dialog stops its script.
 
-import { SkeinError } from "./errors.js";
-import { namesOf, type Start, type ToLeader } from "./protocol.js";
+import { SkeinError, STORAGE_LOST } from "./errors.js";
+import { type Folder, isDeleted } from "./folder.js";
+import { namesOf, type Start, type ToTab } from "./protocol.js";
 
-/** How long a tab whose worker has failed waits before it queues again. */
+/** How long a tab whose worker has failed waits before it starts another. */
 const RETRY_MS = 1000;
 /** How often the leader looks for its folder. */
 const WATCH_MS = 1000;
 
+const sleep = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));
+
 /** Resolves once the folder is deleted, or the signal is aborted. A worker that was using a file at that moment may hang, and never tell. */
-async function deletion(folder: string, marker: string, signal: AbortSignal): Promise<void> {
-  for (let directory: FileSystemDirectoryHandle | undefined; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, WATCH_MS))) {
-    try {
-      directory ??= await (await navigator.storage.getDirectory()).getDirectoryHandle(namesOf(folder).directory);
-      // It is not awaited past the next look, since a call during the deletion may never settle.
-      await Promise.race([directory.getFileHandle(marker), new Promise((resolve) => setTimeout(resolve, WATCH_MS))]);
-    } catch (error) {
-      if ((error as DOMException).name === "NotFoundError") return;
-    }
+async function deletion(folder: Folder, signal: AbortSignal): Promise<void> {
+  for (let deleted: boolean | void = false; !deleted && !signal.aborted; ) {
+    await sleep(WATCH_MS);
+    // It is not awaited past the next look, since a call during the deletion may never settle.
+    deleted = await Promise.race([isDeleted(folder).catch(() => false), sleep(WATCH_MS)]);
   }
 }
 
-/** Runs a worker until it ends or the signal is aborted, and returns its failure, if any. */
-function runWorker(start: Start, signal: AbortSignal): Promise<SkeinError | undefined> {
-  const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module", name: "skein" });
+/** Runs a worker until it fails or the signal is aborted. Returns its failure, unless that leaves another tab running the node. */
+async function runWorker(start: Start, signal: AbortSignal): Promise<SkeinError | undefined> {
   const ended = new AbortController();
-  return new Promise<SkeinError | undefined>((resolve) => {
+  let led = false;
+  const failure = await new Promise<SkeinError | undefined>((resolve) => {
+    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module", name: "skein" });
+    ended.signal.addEventListener("abort", () => worker.terminate()); // a kill loses nothing that was saved
     signal.addEventListener("abort", () => resolve(undefined), { signal: ended.signal });
-    worker.onmessage = ({ data }: MessageEvent<ToLeader>) => {
-      if (data.type === "ready") void deletion(start.folder, data.marker, ended.signal).then(() => resolve(undefined));
-      else resolve(data.type === "failed" ? new SkeinError(data.code, data.message) : undefined);
+    worker.onmessage = ({ data }: MessageEvent<ToTab>) => {
+      switch (data.type) {
+        case "queued":
+          return void (start.known = data.folder);
+        case "leading":
+          led = true;
+          return void deletion(start.known!, ended.signal).then(() => resolve(new SkeinError("storage_lost", STORAGE_LOST)));
+        case "failed":
+          return resolve(new SkeinError(data.code, data.message));
+      }
     };
-    worker.onerror = (event) => resolve(new SkeinError("start_failed", `the worker has failed: ${event.message || "its script did not load"}`));
+    worker.onerror = (event) => resolve(new SkeinError("start_failed", `the node did not start: ${event.message || "its script did not load, so the site may be out of reach"}`));
     worker.postMessage(start);
-  }).finally(() => {
-    ended.abort();
-    worker.terminate(); // a kill loses nothing that was saved
-  });
+  }).catch((error: unknown) => new SkeinError("start_failed", `the worker did not start: ${String(error)}`));
+  ended.abort();
+  if (!failure || led || failure.code === "storage_lost") return failure;
+  const { held } = await navigator.locks.query();
+  return held?.some(({ name }) => name === namesOf(start.folder).leader) ? undefined : failure;
 }
 
 async function takeTurns(start: Start, signal: AbortSignal, failed: (error: SkeinError) => void): Promise<void> {
-  while (!signal.aborted) {
-    const failure = await navigator.locks
-      .request(namesOf(start.folder).leader, { signal }, () => (signal.aborted ? undefined : runWorker(start, signal)))
-      .catch((error: unknown) => new SkeinError("start_failed", `the worker did not start: ${String(error)}`));
-    if (!failure || signal.aborted) continue;
-    failed(failure);
-    if (!signal.aborted) await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  for (; !signal.aborted; await sleep(RETRY_MS)) {
+    const failure = await runWorker(start, signal);
+    if (failure && !signal.aborted) failed(failure);
   }
 }
 
-/** Queues this tab to run the worker. The function that it returns ends that, and resolves once the tab's turn is over. */
-export function lead(start: Start, failed: (error: SkeinError) => void): () => Promise<void> {
+/** Queues this tab to run the node. The function that it returns ends that. */
+export function lead(start: Start, failed: (error: SkeinError) => void): () => void {
   let turns = new AbortController();
-  let running = Promise.resolve();
   function resume(): void {
     turns.abort();
     turns = new AbortController();
-    running = takeTurns(start, turns.signal, failed);
+    void takeTurns(start, turns.signal, failed);
   }
   resume();
 
@@ -71,6 +76,5 @@ export function lead(start: Start, failed: (error: SkeinError) => void): () => P
   return () => {
     listening.abort();
     turns.abort();
-    return running;
   };
 }

@@ -2,6 +2,7 @@ import { type Abortable, Api, type Camel, collect, persist } from "./api.js";
 import { Channel, type ChannelStatus } from "./channel.js";
 import { Connection } from "./connection.js";
 import { SkeinError } from "./errors.js";
+import { lacks, storageError } from "./folder.js";
 import type { components } from "./openapi.js";
 import { type Bytes, namesOf, type Pairs } from "./protocol.js";
 
@@ -41,20 +42,22 @@ export interface ChannelOptions extends Abortable {
 
 const DEFAULT_FOLDER = "default";
 const DEFAULT_MAX_FILE = 50e6;
-/** How long a worker that was ended may still hold its files, and how often `destroy` tries meanwhile. */
+/** How long a worker that was ended may still run. */
 const RELEASE_MS = 10_000;
-const RELEASE_POLL_MS = 50;
+/** How long a lock may outlast its holder, and how often `destroy` tries meanwhile. */
 const UNLOCK_MS = 2000;
+const RELEASE_POLL_MS = 50;
 
-function checkSupport(): void {
+async function checkSupport(): Promise<void> {
   if (typeof document === "undefined" || !navigator.locks || !navigator.storage?.getDirectory) {
     throw new SkeinError("unsupported", "Skein needs a page on https or localhost, in a browser with Web Locks and the origin private file system");
   }
+  await navigator.storage.getDirectory().catch((error: unknown) => Promise.reject(storageError(error)));
 }
 
 /** Opens the node in a folder of the site's storage, and makes it if need be. The node rejoins its channels and resends what is unconfirmed. */
 export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers, key, outboxLimit, files, signal }: OpenOptions = {}): Promise<SkeinNode> {
-  checkSupport();
+  await checkSupport();
   signal?.throwIfAborted();
   if (key !== undefined && !(key instanceof Uint8Array)) throw new SkeinError("bad_request", "a key is a Uint8Array of 32 bytes");
   const limited = files && { ...files, signer: new URL(files.signer, location.href).href, maxSize: files.maxSize || DEFAULT_MAX_FILE };
@@ -63,32 +66,43 @@ export async function open({ folder = DEFAULT_FOLDER, tunnel, introducers, key, 
   try {
     return new SkeinNode(api, (await api.call<NodeStatus>("GET", "/node", { signal })).key, limited);
   } catch (error) {
-    await api.connection.close();
+    api.connection.close();
     throw error;
   }
 }
 
 /** Deletes a folder with its key and its unconfirmed messages, as at a logout. It fails with "locked" while any tab has it open. */
 export async function destroy(folder = DEFAULT_FOLDER): Promise<void> {
-  checkSupport();
+  await checkSupport();
   const names = namesOf(folder);
   // The locks of a node that has just been closed are not free at once. A frozen tab has the folder open, and is no leader.
-  const locked = async (name: string, then: () => Promise<void>): Promise<void> => navigator.locks.request(name, { signal: AbortSignal.timeout(UNLOCK_MS) }, then);
-  await locked(names.open, () => locked(names.leader, () => removeDirectory(names.directory))).catch((error: DOMException) => {
+  const locked = async (name: string, ms: number, then: () => Promise<void>): Promise<void> => navigator.locks.request(name, { signal: AbortSignal.timeout(ms) }, then);
+  await locked(names.open, UNLOCK_MS, () => locked(names.leader, RELEASE_MS, () => removeDirectory(names.directory))).catch((error: Error) => {
     if (error.name === "TimeoutError" || error.name === "NoModificationAllowedError") throw new SkeinError("locked", "a tab has the folder open");
-    if (error.name !== "NotFoundError") throw new SkeinError("internal", error.message);
+    throw error instanceof SkeinError ? error : storageError(error);
   });
 }
 
 async function removeDirectory(name: string): Promise<void> {
   const root = await navigator.storage.getDirectory();
-  for (const deadline = Date.now() + RELEASE_MS; ; await new Promise((resolve) => setTimeout(resolve, RELEASE_POLL_MS))) {
+  if (await lacks(root, name)) return;
+  for (const deadline = Date.now() + UNLOCK_MS; Date.now() < deadline; await new Promise((resolve) => setTimeout(resolve, RELEASE_POLL_MS))) {
     try {
       return await root.removeEntry(name, { recursive: true });
     } catch (error) {
-      if ((error as DOMException).name !== "NoModificationAllowedError" || Date.now() > deadline) throw error;
+      if ((error as DOMException).name !== "NoModificationAllowedError") throw error;
     }
   }
+  await wipe(await root.getDirectoryHandle(name));
+}
+
+function wipe(directory: FileSystemDirectoryHandle): Promise<void> {
+  const worker = new Worker(new URL("./wipe.js", import.meta.url), { type: "module", name: "skein" });
+  return new Promise<void>((resolve, reject) => {
+    worker.onmessage = ({ data }: MessageEvent<DOMException | undefined>) => (data ? reject(data) : resolve());
+    worker.onerror = () => reject(new SkeinError("start_failed", "the script that empties the files did not load"));
+    worker.postMessage(directory);
+  }).finally(() => worker.terminate());
 }
 
 /** One member: a key and a folder, in any number of channels. */
@@ -173,7 +187,7 @@ export class SkeinNode {
   }
 
   /** Ends this tab's calls and iterators with "closed". The node goes on in any other tab that has it open. */
-  close(): Promise<void> {
-    return this.#api.connection.close();
+  async close(): Promise<void> {
+    this.#api.connection.close();
   }
 }

@@ -1,6 +1,7 @@
 // The chat page's access.js, for a page that is served as static files and runs its own node. It is not part of the package.
 
 import { open, SkeinError, type SkeinNode } from "./index.js";
+import { createKept, keepNoted } from "./keeping.js";
 
 /** The site's /config.json. */
 interface Config {
@@ -11,9 +12,6 @@ interface Config {
   files?: { signer: string; allow: string[]; token?: string };
 }
 
-/** How long the page waits for the keepers to take a new channel. */
-const ATTACH_SECONDS = 8;
-
 let session: Promise<{ node: SkeinNode; config: Config }> | undefined;
 
 async function begin() {
@@ -22,6 +20,7 @@ async function begin() {
   const config = (await response.json()) as Config;
   const node = await open({ ...config, files: config.files && { ...config.files, token: () => config.files?.token ?? "" } });
   node.closed.addEventListener("abort", () => location.reload()); // the browser has deleted the folder
+  if (config.fleet) void keepNoted(node, config.fleet);
   return { node, config };
 }
 
@@ -39,9 +38,5 @@ export async function pass(): Promise<string> {
 
 export async function reach(path: string, _pass: string, init: RequestInit): Promise<Response> {
   const { node, config } = await current();
-  const response = await node.fetch(path, init);
-  if (!config.fleet || init.method !== "POST" || path !== "/v1/channels" || !response.ok) return response;
-  const { id } = (await response.clone().json()) as { id: string };
-  const attached = await node.fetch(`${path}/${id}/fleet?wait=${ATTACH_SECONDS}`, { method: "PUT", body: JSON.stringify({ fleet: config.fleet }), signal: init.signal });
-  return attached.ok ? response : attached;
+  return config.fleet && init.method === "POST" && path === "/v1/channels" ? createKept(node, config.fleet, init) : node.fetch(path, init);
 }

@@ -1,9 +1,10 @@
 // What tabs and the worker say to each other.
 //
-// One tab holds the leader's lock and runs the worker. Each open node is a client, with a BroadcastChannel of its own to that
+// Each tab has a worker, and the one that holds the leader's lock runs the node. Each open node is a client, with a BroadcastChannel of its own to that
 // worker. Clients and workers each hold a lock for as long as they live, so the other side learns of a kill by waiting for it.
 
 import type { ErrorCode } from "./errors.js";
+import type { Folder } from "./folder.js";
 
 /** The names of one folder's locks and channels. */
 export function namesOf(folder: string) {
@@ -34,13 +35,15 @@ export async function outlive(name: string): Promise<void> {
 export type Pairs = [name: string, value: string][];
 export type Bytes = Uint8Array<ArrayBuffer>;
 
-/** What the leader tells its worker. The options are those of cmd/skein-web, in JSON. */
+/** What a tab tells its worker. The options are those of cmd/skein-web, in JSON. */
 export interface Start {
   folder: string;
-  /** The leader's own ID as a client. */
+  /** The tab's own ID as a client. */
   client: string;
   options: string;
   key: Bytes | undefined;
+  /** The folder that an earlier worker of this client had. No other is opened, or the key would be stored in it. */
+  known?: Folder | undefined;
 }
 
 export interface Failure {
@@ -49,8 +52,8 @@ export interface Failure {
   message: string;
 }
 
-/** What a worker tells its leader. After a failure or "gone", the leader ends it. */
-export type ToLeader = Failure | { type: "gone" } | { type: "ready"; marker: string };
+/** What a worker tells its tab. It ends itself after a failure. */
+export type ToTab = { type: "queued"; folder: Folder } | { type: "leading" } | Failure;
 
 /** A worker says "started" once, and each client answers with "hello". A new client says that at once. */
 export type InLobby = { type: "started" } | { type: "hello"; client: string; key: Bytes | undefined };

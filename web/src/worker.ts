@@ -1,9 +1,10 @@
-// The dedicated worker. It runs the node, and passes it the requests of all tabs.
+// The dedicated worker. It waits for its turn, and then runs the node and passes it the requests of all tabs.
 
 import "./wasm_exec.js";
-import { type ErrorCode, STORAGE_LOST } from "./errors.js";
+import { type ErrorCode, SkeinError, STORAGE_LOST } from "./errors.js";
+import { type Folder, isDeleted, makeFolder, storageError } from "./folder.js";
 import type { Host, Program } from "./host.js";
-import { type ApiRequest, type Bytes, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToLeader, type ToWorker } from "./protocol.js";
+import { type ApiRequest, type Bytes, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToTab, type ToWorker } from "./protocol.js";
 
 interface Call {
   aborter: AbortController;
@@ -15,11 +16,22 @@ const clients = new Map<string, Client>();
 /** Once this is set, no reply leaves: it could describe a folder that no longer exists. */
 let ended = false;
 
-function end(report: ToLeader): void {
+/** The worker ends itself, since a dialog may be holding up its tab. That releases its locks. */
+function end(code: ErrorCode, message: string): void {
   if (ended) return;
-  if (report.type === "failed") for (const client of clients.values()) client.failAll(report.code, report.message);
+  for (const client of clients.values()) {
+    if (code === "storage_lost") client.post({ type: "refused", code, message });
+    else client.failAll(code, message);
+  }
   ended = true;
-  postMessage(report);
+  postMessage({ type: "failed", code, message } satisfies ToTab);
+  close();
+}
+
+async function endIfDeleted(folder: Folder): Promise<boolean> {
+  const deleted = await isDeleted(folder);
+  if (deleted) end("storage_lost", STORAGE_LOST);
+  return deleted;
 }
 
 class Client {
@@ -80,7 +92,8 @@ class Client {
 
 function admitClients(folder: string, host: Host, program: Program): void {
   const names = namesOf(folder);
-  function admit(id: string, key: Bytes | undefined): void {
+  async function admit(id: string, key: Bytes | undefined): Promise<void> {
+    await host.deleted().catch(() => {}); // a page that has loaded since a deletion is to get a new folder
     let client = clients.get(id);
     if (!client) {
       clients.set(id, (client = new Client(new BroadcastChannel(names.client(id)), host, program)));
@@ -95,33 +108,40 @@ function admitClients(folder: string, host: Host, program: Program): void {
   const lobby = new BroadcastChannel(names.lobby);
   lobby.onmessage = ({ data }: MessageEvent<InLobby>) => data.type === "hello" && admit(data.client, data.key);
   lobby.postMessage({ type: "started" } satisfies InLobby);
-  postMessage({ type: "ready", marker: program.marker } satisfies ToLeader);
 }
 
-async function start({ folder, client, options, key }: Start): Promise<void> {
-  // When Chromium deletes a site's storage, open pages keep the old set of locks. Those guard nothing, and new workers cannot see them.
+const failInStorage = (error: unknown) => Promise.reject(storageError(error));
+
+async function start({ folder: name, client, options, key, known }: Start): Promise<void> {
+  const names = namesOf(name);
+  // When Chromium deletes a site's storage, open pages and workers keep the old set of locks, and new ones get another. So the
+  // folder comes before any use of a lock: for as long as it exists, this worker has the same locks as its other users.
+  const folder = known ?? (await makeFolder(name).catch(failInStorage));
   const { held } = await navigator.locks.query();
-  if (!held?.some(({ name }) => name === namesOf(folder).client(client))) return end({ type: "failed", code: "storage_lost", message: STORAGE_LOST });
+  if (!held?.some((lock) => lock.name === names.client(client))) return end("storage_lost", STORAGE_LOST);
+  postMessage({ type: "queued", folder } satisfies ToTab);
+  await hold(names.leader);
+  postMessage({ type: "leading" } satisfies ToTab);
   const go = new Go();
-  const [{ instance }, directory] = await Promise.all([
+  const [{ instance }] = await Promise.all([
     WebAssembly.instantiateStreaming(fetch(new URL("./skein.wasm", import.meta.url)), go.importObject),
-    navigator.storage.getDirectory().then((root) => root.getDirectoryHandle(namesOf(folder).directory, { create: true })),
-    hold(namesOf(folder).run(run)),
+    endIfDeleted(folder).catch(failInStorage),
+    hold(names.run(run)),
   ]);
   const host: Host = {
-    folder: directory, options, key, filesToken: "",
-    ready: (program) => admitClients(folder, host, program),
-    failed: (code, message) => end({ type: "failed", code, message }),
-    gone: () => end({ type: "gone" }),
+    folder: folder.directory, options, key, filesToken: "",
+    ready: (program) => admitClients(name, host, program),
+    failed: end,
+    deleted: () => endIfDeleted(folder),
   };
   Object.assign(globalThis, { skeinHost: host });
   await go.run(instance);
-  host.failed("internal", "the node has crashed, and the console says why");
+  end("internal", "the node has crashed, and the console says why");
 }
 
 onmessage = ({ data }: MessageEvent<Start>) => {
   start(data).catch((error: unknown) => {
-    const full = error instanceof DOMException && error.name === "QuotaExceededError";
-    end({ type: "failed", code: full ? "full" : "start_failed", message: `the node did not start: ${String(error)}` });
+    if (error instanceof SkeinError) end(error.code, error.message);
+    else end("start_failed", `the node did not start: ${String(error)}`);
   });
 };

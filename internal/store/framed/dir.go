@@ -27,7 +27,7 @@ func Permanent(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(
 
 // BlamesBytes reports whether the error of a read may be due to the place that was read.
 func BlamesBytes(err error) bool {
-	for _, other := range [...]error{io.EOF, disk.ErrTooManyFiles, disk.ErrGone, fs.ErrClosed, fs.ErrPermission} {
+	for _, other := range [...]error{io.EOF, disk.ErrTooManyFiles, disk.ErrGone, disk.ErrFull, fs.ErrClosed, fs.ErrPermission} {
 		if errors.Is(err, other) {
 			return false
 		}

@@ -16,20 +16,21 @@ import (
 
 var errQuota = fmt.Errorf("%w: this site has used all the storage that the browser allows it", disk.ErrFull)
 
-// named gives package disk's errors for the browser's.
+// named gives package disk's errors for the browser's, other than those of a read. A full disk has no error of its own: Chromium
+// then fails to find or list files that exist, and Firefox gives "not found" or an unknown failure.
 func named(err error) error {
 	switch {
+	case err == nil:
+		return nil
 	case jscall.Is(err, "QuotaExceededError"):
 		return errQuota
-	case jscall.Is(err, "NotFoundError"):
-		return fmt.Errorf("the browser's storage: %w", disk.ErrGone)
 	case jscall.Is(err, "NoModificationAllowedError"):
 		return disk.ErrLocked
 	}
-	return err
+	return fmt.Errorf("%w, or the browser's storage fails: %w", disk.ErrFull, err)
 }
 
-// handle is a FileSystemSyncAccessHandle. A stored file can have only one at a time.
+// handle is a FileSystemSyncAccessHandle.
 type handle struct {
 	access js.Value
 	size   int64
@@ -41,7 +42,9 @@ func openHandle(dir js.Value, entry string) (*handle, error) {
 	if err != nil {
 		return nil, named(err)
 	}
-	access, err := jscall.Await(stored, "createSyncAccessHandle")
+	// Chromium never releases the lock of a handle that is closed while it cannot find the file, as on a full disk or after a
+	// deletion. In this mode such a lock keeps no later handle out.
+	access, err := jscall.Await(stored, "createSyncAccessHandle", map[string]any{"mode": "readwrite-unsafe"})
 	if err != nil {
 		return nil, named(err)
 	}
@@ -59,7 +62,7 @@ func (h *handle) ReadAt(into []byte, offset int64) (int, error) {
 	buffer := js.Global().Get("Uint8Array").New(len(into))
 	count, err := jscall.Try(h.access, "read", buffer, map[string]any{"at": offset})
 	if err != nil {
-		return 0, named(err)
+		return 0, err
 	}
 	n := js.CopyBytesToGo(into[:count.Int()], buffer)
 	if n < len(into) {
@@ -71,12 +74,13 @@ func (h *handle) ReadAt(into []byte, offset int64) (int, error) {
 // WriteAt leaves the size as it was after an error.
 func (h *handle) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := jscall.Try(h.access, "write", jscall.Array(data), map[string]any{"at": offset})
+	err = named(err)
 	if err == nil && count.Float() != float64(len(data)) { // the device itself is full
 		err = disk.ErrFull
 	}
 	if err != nil {
 		_, _ = jscall.Try(h.access, "truncate", h.size) // otherwise the bytes are a torn tail, as after a crash
-		return 0, named(err)
+		return 0, err
 	}
 	if len(data) > 0 {
 		h.size = max(h.size, offset+int64(len(data)))

@@ -6,6 +6,7 @@
 package opfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,34 +24,30 @@ import (
 // FS is one folder. Each change of a name is durable when it returns.
 type FS struct {
 	dir js.Value
-	// onGone is called whenever the folder is found to be deleted.
-	onGone func()
-	// marker is an empty file whose name no other folder has. A handle finds whichever folder now has its path, even a new one.
-	marker string
+	// deleted reports whether the browser has deleted the folder, and fails if it cannot tell.
+	deleted func() (bool, error)
 
 	mu    sync.Mutex // guards all below, and each file's users
 	table *table
 	open  map[uint64]*file
 }
 
-// Open takes a FileSystemDirectoryHandle, and holds it until the worker ends. It fails with disk.ErrLocked while another
-// worker does. A browser may delete the folder at any time: syncs then call onGone, and fail with disk.ErrGone.
-func Open(dir js.Value, onGone func()) (*FS, error) {
+// Open takes a FileSystemDirectoryHandle. The caller must keep other workers out of it until this one ends.
+// Open fails with disk.ErrLocked while a worker of an earlier release has the folder, or in Firefox any other.
+func Open(dir js.Value, deleted func() (bool, error)) (*FS, error) {
+	f := &FS{dir: dir, deleted: deleted, open: map[uint64]*file{}}
+	if err := f.present(); err != nil {
+		return nil, err
+	}
 	stored, err := numbersIn(dir)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		f.table, err = openTable(dir, stored)
 	}
-	t, err := openTable(dir, len(stored) == 0)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(f.present(), err)
 	}
-	f := &FS{dir: dir, onGone: onGone, table: t, open: map[uint64]*file{}}
 	for _, number := range stored {
 		f.sweep(number)
-	}
-	f.marker = "id-" + t.ID
-	if _, err := jscall.Await(dir, "getFileHandle", f.marker, map[string]any{"create": true}); err != nil {
-		f.marker = slotNames[0] // a folder that has none yet must open on a full quota too
 	}
 	return f, nil
 }
@@ -77,34 +74,39 @@ func (f *FS) ID() string {
 	return f.table.ID
 }
 
-// Marker names a file that exists for as long as this folder does.
-func (f *FS) Marker() string { return f.marker }
-
-// present fails if the browser has deleted the folder. Writes to open files would not show that.
+// present fails if the browser has deleted the folder, or may have. Writes to open files would not show that.
 func (f *FS) present() error {
-	_, err := jscall.Await(f.dir, "getFileHandle", f.marker)
-	if jscall.Is(err, "NotFoundError") {
-		f.onGone()
+	deleted, err := f.deleted()
+	if deleted {
+		return fmt.Errorf("the browser's storage: %w", disk.ErrGone)
 	}
 	return named(err)
 }
 
-// sweep deletes a stored file that has neither a name nor a user.
+// sweep deletes a stored file that has neither a name nor a user. If that fails, the next Open tries again.
 func (f *FS) sweep(number uint64) {
-	if f.open[number] == nil && !slices.Contains(slices.Collect(maps.Values(f.table.Names)), number) {
-		_, _ = jscall.Await(f.dir, "removeEntry", entryOf(number)) // the next Open tries again
+	if f.open[number] != nil || slices.Contains(slices.Collect(maps.Values(f.table.Names)), number) {
+		return
+	}
+	_, err := jscall.Await(f.dir, "removeEntry", entryOf(number))
+	if !errors.Is(named(err), disk.ErrLocked) {
+		return
+	}
+	// A lock that Chromium has leaked keeps the file, but its room and any redacted text must go.
+	if h, err := openHandle(f.dir, entryOf(number)); err == nil {
+		_ = h.Truncate(0)
+		h.close()
 	}
 }
 
 func (f *FS) use(number uint64) (disk.File, error) {
 	if f.open[number] == nil {
-		if err := f.present(); errors.Is(err, disk.ErrGone) { // or this could be a new folder's file
+		if err := f.present(); err != nil { // or this could be a new folder's file
 			return nil, err
 		}
 		h, err := openHandle(f.dir, entryOf(number))
 		if err != nil {
-			_ = f.present() // for its call of onGone
-			return nil, err
+			return nil, cmp.Or(f.present(), err)
 		}
 		f.open[number] = &file{handle: h, fs: f, number: number}
 	}

@@ -38,8 +38,8 @@ type content struct {
 	Names  map[string]uint64
 }
 
-// openTable makes a table only if the folder is empty.
-func openTable(dir js.Value, empty bool) (_ *table, err error) {
+// openTable makes a table only if all the stored files are empty. Deleting a folder can leave such files.
+func openTable(dir js.Value, numbers []uint64) (_ *table, err error) {
 	t, newest := &table{}, 0
 	defer func() {
 		for _, slot := range t.slots {
@@ -60,15 +60,29 @@ func openTable(dir js.Value, empty bool) (_ *table, err error) {
 			t.content, newest = found, i
 		}
 	}
-	if t.Serial == 0 && !empty {
-		return nil, ErrDamaged
-	}
 	if t.Serial == 0 {
+		if err := checkEmpty(dir, numbers); err != nil {
+			return nil, err
+		}
 		t.content = content{ID: rand.Text(), Names: map[string]uint64{}}
 		return t, t.change(func(map[string]uint64) {})
 	}
 	// A worker may have been killed before its flush, and a slot may be damaged. So the other slot gets a copy, and both are flushed.
 	return t, errors.Join(t.slots[newest].flush(), t.store(t.content, t.slots[1-newest], t.slots[newest]))
+}
+
+func checkEmpty(dir js.Value, numbers []uint64) error {
+	for _, number := range numbers {
+		h, err := openHandle(dir, entryOf(number))
+		if err != nil {
+			return err
+		}
+		h.close()
+		if h.size > 0 {
+			return ErrDamaged
+		}
+	}
+	return nil
 }
 
 // decode returns zero for a slot that is not valid.

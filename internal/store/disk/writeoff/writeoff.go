@@ -42,7 +42,7 @@ func (f File) ReadAt(into []byte, offset int64) (n int, err error) {
 // WriteAt writes whole blocks if it must, since the system reads a block to write a part of it. It keeps all that
 // can be read of them.
 func (f File) WriteAt(data []byte, offset int64) (int, error) {
-	if n, err := f.File.WriteAt(data, offset); !framed.BlamesBytes(err) || errors.Is(err, disk.ErrFull) {
+	if n, err := f.File.WriteAt(data, offset); !framed.BlamesBytes(err) {
 		return n, err
 	}
 	from, end := offset-offset%BlockSize, offset+int64(len(data))
