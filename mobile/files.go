@@ -1,8 +1,11 @@
 package mobile
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"kestrel.example/skein/files"
@@ -68,6 +71,9 @@ func (t *Transfer) Upload(path string) (*Text, error) {
 	}
 	defer file.Close()
 	info, err := file.Stat()
+	if err == nil && info.IsDir() {
+		err = fmt.Errorf("%w: %q is a folder", view.ErrBadRequest, path)
+	}
 	if err == nil {
 		err = t.client.CheckSize(info.Size())
 	}
@@ -84,7 +90,20 @@ func (t *Transfer) Download(ref, path string) error {
 	if err != nil {
 		return coded(err)
 	}
+	if err := checkTarget(path); err != nil {
+		return coded(view.BadRequest(err))
+	}
 	return coded(t.client.Download(t.ctx, parsed, path, t.progress))
+}
+
+// checkTarget fails unless path can name a file in a folder that exists.
+func checkTarget(path string) error {
+	if info, err := os.Stat(cmp.Or(path, ".")); err == nil && info.IsDir() {
+		return fmt.Errorf("%q is a folder", path)
+	}
+	parent, _ := filepath.Split(path)
+	_, err := os.Stat(parent + ".")
+	return err
 }
 
 // FileSize returns the size in bytes that a reference states, without using the network.

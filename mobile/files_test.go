@@ -2,8 +2,11 @@ package mobile
 
 import (
 	"bytes"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrel.example/skein/internal/nodetest"
@@ -47,4 +50,19 @@ func TestACancelledUploadResumesAndDownloads(t *testing.T) {
 		t.Fatal("the download differs")
 	}
 	wantCode(store.Transfer(nil).Download("photo", copied), "bad_request")
+}
+
+func TestAPathThatCannotBeAFileIsABadRequest(t *testing.T) {
+	t.Parallel()
+	dir, ref := t.TempDir(), "skein-file1:"+strings.Repeat("A", 96)
+	nodetest.Must(FileSize(ref))
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	transfer := nodetest.Must(OpenFiles(t.TempDir(), server.URL, server.URL, 0)).Transfer(nil)
+	_, uploaded := transfer.Upload(dir)
+	for i, err := range []error{uploaded, transfer.Download(ref, dir), transfer.Download(ref, ""), transfer.Download(ref, filepath.Join(dir, "absent", "photo"))} {
+		if err == nil || ErrorCode(err.Error()) != "bad_request" {
+			t.Errorf("call %d gave %v", i, err)
+		}
+	}
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"fmt"
 
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
@@ -19,7 +18,7 @@ var (
 	// ErrFull means that the outbox or the disk has no room. Nothing was saved.
 	ErrFull = errors.New("no room for the message")
 	// ErrBusy means that the channel takes no more for now. It matches ErrFull too.
-	ErrBusy = fmt.Errorf("the channel is busy: %w", ErrFull)
+	ErrBusy error = busyError{}
 	// ErrTooLarge means that a payload or a key is over its limit.
 	ErrTooLarge = errors.New("too large")
 	// ErrUnknownAnswer means that a message was to answer one that this member does not have. Nothing was saved.
@@ -27,6 +26,12 @@ var (
 	// ErrLeft means that the node has left the channel, or is closed.
 	ErrLeft = errors.New("the node has left the channel")
 )
+
+// busyError leaves out the text of ErrFull, since calls that send nothing fail with it too.
+type busyError struct{}
+
+func (busyError) Error() string { return "the channel is busy" }
+func (busyError) Unwrap() error { return ErrFull }
 
 // EventKind says what an Event reports, and which of its fields are set.
 type EventKind uint8
