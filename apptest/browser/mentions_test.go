@@ -41,3 +41,14 @@ func TestAMentionIsSentMarkedAndShownInTheListUntilItIsRead(t *testing.T) {
 	b.shows("#log article.mentioned p", "for you")
 	Eventually(t, "the badge to go", func() bool { return b.count("#channels .at:not([hidden])") == 0 })
 }
+
+func TestATypedMentionFindsItsMemberOrSaysThatItCannot(t *testing.T) {
+	t.Parallel()
+	ann := Found(t)
+	ann.Say(post("Ann", "hello"))
+	b := openTab(t, startNode(t, ann).link())
+	b.shows("#log p", "hello")
+	b.say("@Ann#" + ann.Node.Key().String()[:6] + " and @Bob#000000")
+	b.shows("#notice", "The message does not mention @Bob#000000,")
+	equal(t, ann.HearPosts(2)[1].Mentioned, true)
+}

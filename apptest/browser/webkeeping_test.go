@@ -1,9 +1,14 @@
 package browser
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
+	"path"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
@@ -43,4 +48,28 @@ func TestWebChatPageHasAChannelKeptThatItMadeDuringAnOutage(t *testing.T) {
 	invite := Must(skein.ParseInvite(b.texts("#invite-text")))
 	p.kill()
 	hears(t, Join(t, invite), "Noodles?")
+}
+
+func TestWebChatPageReportsNoFaultWhileItsNodeIsDownloading(t *testing.T) {
+	beginWeb(t)
+	files, arrives := http.FileServer(http.Dir(webSource+"/site")), make(chan struct{})
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch path.Base(r.URL.Path) {
+		case "config.json":
+			_, _ = io.WriteString(w, "{}")
+			return
+		case "skein.wasm":
+			select {
+			case <-arrives:
+			case <-t.Context().Done():
+			}
+		}
+		files.ServeHTTP(w, r)
+	}))
+	t.Cleanup(site.Close)
+	b := newProfile(t).open(site.URL)
+	time.Sleep(3 * time.Second) // longer than a running node may take to answer
+	equal(t, b.texts("#problem, #starting"), "Starting…")
+	close(arrives)
+	b.shows("#empty", "Start a channel")
 }

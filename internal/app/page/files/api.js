@@ -47,7 +47,7 @@ export async function* events(path, signal) {
   }
 }
 
-/** Reads a base64 payload as {name, text, reply_to, key, written}. Anything else is plain text. */
+/** Reads a base64 payload as {name, text, file, reply_to, key, written}. Anything else is plain text. */
 export function decode(payload) {
   const text = new TextDecoder().decode(Uint8Array.from(atob(payload), (c) => c.charCodeAt(0)));
   const string = (value) => (typeof value === "string" ? value : "");
@@ -55,7 +55,7 @@ export function decode(payload) {
     const post = JSON.parse(text);
     if (typeof post.text === "string") {
       return {
-        name: clip(legible(string(post.name)), NAME_WIDTH), text: post.text,
+        name: clip(legible(string(post.name)), NAME_WIDTH), text: post.text, file: string(post.file),
         reply_to: string(post.reply_to), key: string(post.key), written: Date.parse(string(post.written)),
       };
     }

@@ -3,12 +3,14 @@
 import { pass } from "./access.js";
 import { call, decode } from "./api.js";
 import { showAppointment } from "./appointment.js";
+import { check } from "./check.js";
 import { compose, startComposer } from "./composer.js";
 import { startDialogs, updateDialogs } from "./dialogs.js";
 import { $, button, element, isolated, list, nameOf, say, short, sleep } from "./dom.js";
-import { explain } from "./errors.js";
+import { explain, notify } from "./errors.js";
 import { drafts, fleets, read, unsent } from "./kept.js";
 import { listen } from "./live.js";
+import { findLost } from "./lost.js";
 import { requoteRemoval, startMembers } from "./members.js";
 import { showPreview, startPreview } from "./preview.js";
 import { requote } from "./quotes.js";
@@ -16,7 +18,7 @@ import { Room } from "./room.js";
 import { unsentRow, voidRow } from "./rows.js";
 import { send, strand, waiting } from "./sender.js";
 import { showNode, showStatus, stateOf } from "./status.js";
-import { mentionToCome, refreshSummaries, stillToCome } from "./summaries.js";
+import { forgetSummary, mentionToCome, refreshSummaries, stillToCome } from "./summaries.js";
 import { began, isMuted } from "./typing.js";
 import { mentionUnread, placeMarks, placeOwn, sift, unreadCounter } from "./unread.js";
 import { dismiss, judgeWritten, voided } from "./voided.js";
@@ -68,6 +70,7 @@ function showChannels() {
     made.querySelector(".at").hidden = !mentionUnread(channels[i]) && !mentionToCome(channels[i]);
     Object.assign(made.lastChild, { hidden: unread === 0, textContent: unread.toLocaleString("en") });
   });
+  $("at").hidden = !$("channels").querySelector(".at:not([hidden])");
   const total = rows.reduce((sum, { unread }) => sum + unread, 0);
   document.title = total > 0 ? `(${total}) Skein` : "Skein";
   say("unread", total > 0 && total.toLocaleString("en"));
@@ -84,6 +87,7 @@ function showOrphans() {
 
 function show() {
   say("problem", problem);
+  $("starting").hidden = Boolean(node || problem);
   if (!node) return;
   const channel = current();
   $("room").hidden = $("details").hidden = !channel;
@@ -92,7 +96,7 @@ function show() {
   showChannels();
   showOrphans();
   updateDialogs(node, channels);
-  showPreview(channel, node.key);
+  showPreview(channel, room);
   if (!channel) return;
   showStatus(channel, room.names, !problem);
   showAppointment(channel, show);
@@ -128,7 +132,7 @@ function fail(error) {
 async function refresh() {
   const before = entries;
   const [marks, asked] = [new Map(channels.map(({ id }) => [id, read.get(id)])), Date.now()];
-  const overdue = setTimeout(fail, OVERDUE_MS, new Error());
+  const overdue = node && setTimeout(fail, OVERDUE_MS, new Error()); // a node in the browser has to be downloaded first
   const [shown, itsNode, its] = await pass().then((shown) => Promise.all([shown, call("GET", "/node", { shown }), call("GET", "/channels", { shown })]))
     .finally(() => clearTimeout(overdue));
   // A failure only makes a count wrong until the next refresh.
@@ -152,20 +156,19 @@ async function refresh() {
   send(node, channels, sent);
 }
 
-// In a quiet channel the node takes over a minute to miss a member, unless it has asked that member something.
 setInterval(() => {
-  if (!document.hidden && !problem && current()?.synced) call("POST", `/channels/${room.id}/sync?wait=1`).catch(console.debug);
+  if (!document.hidden && !problem && current()) check(current()).catch(console.debug);
 }, CHECK_MS);
 
 async function review() {
-  if (node && !problem) await Promise.all([requote(channels), requoteRemoval(), judgeWritten(() => channels)]).then(show).catch(console.debug);
+  if (node && !problem) await Promise.all([requote(channels), requoteRemoval(), judgeWritten(() => channels), findLost(() => channels)]).then(show).catch(console.debug);
   setTimeout(review, REVIEW_MS);
 }
 review();
 
 startComposer(() => node.key, () => {
   changed();
-  room.showSent();
+  room.showEnd();
   if (!problem) send(node, channels, sent);
 });
 startDialogs(current, (channel) => {
@@ -175,7 +178,12 @@ startDialogs(current, (channel) => {
   $("text").focus();
   wake();
 }, changed);
-startPreview(current, changed);
+startPreview(current, changed, (channel) => {
+  if (mentionToCome(channel)) notify('You may have skipped a message that mentions you. "Read the channel at its keepers", above the log, still shows it.');
+  forgetSummary(channel.id);
+  if (channel.id === room?.id) room.showLatest();
+  changed();
+});
 startMembers(current, () => room, changed);
 listen(async (name, data) => {
   if (name !== "ephemeral") return wake();

@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { attach } from "./attachments.js";
 import { $, isolated, legible, list, nameOf } from "./dom.js";
-import { report } from "./errors.js";
+import { notify, report } from "./errors.js";
 import { drafts, unsent } from "./kept.js";
 import { mentionedIn } from "./mentions.js";
 import { submit } from "./sender.js";
@@ -104,7 +104,9 @@ export function startComposer(node, sent) {
     if ($("text").value !== draft.text) edit({ text: $("text").value });
     if (!draft.text.trim()) return;
     try {
-      submit({ ...draft, mentions: mentionedIn(draft.text) }, ownName(), node());
+      const { keys, unknown } = mentionedIn(draft.text);
+      submit({ ...draft, mentions: keys }, ownName(), node());
+      if (unknown.length > 0) notify(`The message does not mention ${unknown.join(" or ")}, since the page cannot tell who that is. Press Mention on one of their messages.`);
       edit({ text: "", answers: "", quote: "", quoted: undefined });
       $("text").focus();
       sent();
@@ -114,13 +116,14 @@ export function startComposer(node, sent) {
   };
   $("attach").onclick = () => $("file").click();
   $("file").onchange = () => {
-    const { channel, title } = draft; // the user may turn to another channel during the upload
+    const { channel, title, answers, quote, quoted } = draft; // the user may turn to another channel during the upload
     for (const file of [...$("file").files]) {
       attach(file, (text) => {
-        submit({ channel, title, text, answers: "", quote: "", key: crypto.randomUUID() }, ownName(), node());
+        submit({ channel, title, text, file: file.name, answers, quote, quoted, key: crypto.randomUUID() }, ownName(), node());
         sent();
       });
     }
+    if ($("file").files.length > 0 && !draft.text.trim()) answer();
     $("file").value = "";
   };
   addEventListener("storage", ({ key }) => (key === "name" || key === `draft:${draft?.channel}`) && restore());

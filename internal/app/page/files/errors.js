@@ -7,7 +7,7 @@ const LINK = 'Open the link that "skein status" prints.';
 
 const words = {
   unauthorized: `This page has no access to the node. ${LINK}`,
-  not_the_node: `What answers here is not your node, so it is sent nothing. Start the node. If it is running: ${LINK}`,
+  not_the_node: `What answers here is not your node, so it is sent nothing. Start the node. If it is running, it has a new token, as after a restore. ${LINK}`,
   not_found: "This node is no longer in that channel.",
   too_large: "It is too long: a message holds about 64,000 bytes, and mentions up to 32 members.",
   unknown_answer: "The message that it answers is no longer kept here, so it cannot be a reply.",

@@ -25,6 +25,12 @@ export class Names {
   get(key) { return this.#known.get(key)?.name; }
 
   /**
+   * Returns a message's post. A removed one has lost its name, and takes the last that its author has used.
+   * @param {{author: string, erased?: boolean, void?: boolean}} message
+   */
+  postOf(message) { return message.erased || message.void ? { ...postOf(message), name: this.get(message.author) ?? "" } : postOf(message); }
+
+  /**
    * Notes the name in a message, unless a later message of its author has given one. One author's messages rise in height.
    * @param {{id: string, author: string}} message
    * @param {string} name

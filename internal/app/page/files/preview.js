@@ -2,12 +2,15 @@
 // The newest messages of a channel whose log is far behind, read from its keepers. The log goes on catching up above them.
 
 import { call, postOf } from "./api.js";
-import { $, element, isolated, sleep } from "./dom.js";
-import { report } from "./errors.js";
+import { summaryOf } from "./attachments.js";
+import { $, element, isolated, say, sleep } from "./dom.js";
+import { explain, report } from "./errors.js";
 import { logRow, quoteOf } from "./rows.js";
 
 /** @typedef {{id: string, post: string, author: string, position: string, under?: string, void?: boolean, erased?: boolean}} Message */
 /** @typedef {{id: string, owner?: string, fleet?: object, catching_up: boolean, behind: number}} Channel */
+/** @typedef {{message: Message, row: HTMLElement, question?: Message}} Entry */
+/** @typedef {{self: string, names: import("./names.js").Names, showEnd(): void}} Room */
 
 const FAR_BEHIND = 500; // messages; a shorter backlog has come before a preview would help
 const PAGE = 50;
@@ -17,6 +20,7 @@ const PAGE_SECONDS = 60; // a page shares a slow line with the catch-up
 const JUDGE_MS = 1000; // between two looks at the verdicts
 const RETRY_MS = 1000;
 const SKIP_SECONDS = 30;
+const WAITING = "Waiting for the keepers…";
 const NEAR_PX = 40; // a reader this near the end follows it
 
 /** @type {(id: string) => HTMLElement} */
@@ -27,21 +31,21 @@ export const farBehind = (channel) => Boolean(channel.fleet) && channel.catching
 
 class Preview {
   #abort = new AbortController();
-  #round = new AbortController(); // ends the requests for the present window
   /** @type {Channel} */
   #channel;
-  /** @type {string} */
-  #self;
-  /** @type {{message: Message, row: HTMLElement, question?: Message}[]} */
+  /** @type {Room} */
+  #room;
+  /** @type {Entry[]} */
   #rows = [];
   #work = Promise.resolve(); // the window changes one task at a time
 
   /**
    * @param {Channel} channel
-   * @param {string} self the node's key
+   * @param {Room} room
    */
-  constructor(channel, self) {
-    [this.#channel, this.#self] = [channel, self];
+  constructor(channel, room) {
+    [this.#channel, this.#room] = [channel, room];
+    say("preview-note", WAITING);
     this.id = channel.id;
     part("preview-earlier").hidden = true;
     this.#follow();
@@ -54,8 +58,11 @@ class Preview {
     part("preview-log").replaceChildren();
   }
 
+  /** @param {string} id */
+  shows(id) { return this.#rows.some(({ message }) => message.id === id); }
+
   /** @param {string} path */
-  #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: AbortSignal.any([this.#abort.signal, this.#round.signal]), timeout: 1000 * (PAGE_SECONDS + 1) }); }
+  #get(path) { return call("GET", `/channels/${this.id}${path}`, { signal: this.#abort.signal, timeout: 1000 * (PAGE_SECONDS + 1) }); }
 
   /** @type {(query: string) => Promise<Message[]>} */
   #page = async (query) => (await this.#get(`/preview?limit=${PAGE}&${query}`)).messages;
@@ -71,40 +78,43 @@ class Preview {
   async #follow() {
     while (!this.#abort.signal.aborted) {
       try {
-        this.#round = new AbortController();
         let page = await this.#page(`before=end&wait=${PAGE_SECONDS}`);
         await this.#run(() => this.#add(page, "replace"));
-        for (let after = ""; !this.#round.signal.aborted; await this.#run(() => this.#add(page, "append"))) {
+        for (let after = ""; ; await this.#run(() => this.#add(page, "append"))) {
           after = page.at(-1)?.position ?? after;
           page = await this.#page(`after=${encodeURIComponent(after)}&follow=true&wait=${FOLLOW_SECONDS}`);
         }
       } catch (error) {
         console.debug(error);
-        if (!this.#round.signal.aborted) await sleep(RETRY_MS);
+        if (!this.#abort.signal.aborted) say("preview-note", `${explain(error)} The page keeps trying.`);
+        await sleep(RETRY_MS);
       }
     }
   }
 
-  /** Empties the window once a moderator has acted on it. That needs no keeper, so it does not wait for a page. */
+  /** Looks for what moderators have done to the window. That needs no keeper, so it does not wait for a page. */
   async #judge() {
-    while (!this.#abort.signal.aborted) {
+    while (this.#channel.owner && !this.#abort.signal.aborted) {
       await sleep(JUDGE_MS);
-      if (await this.#verdictsHold().catch(() => true)) continue;
-      this.#round.abort();
-      this.#rows = [];
-      part("preview-log").replaceChildren();
-      part("preview-earlier").hidden = true;
+      await this.#rejudge().catch(console.debug);
     }
   }
 
-  /** Reports whether no moderator has acted on a message in the window, or on one that it quotes. */
-  async #verdictsHold() {
-    const shown = this.#rows.flatMap(({ message, question }) => (question ? [message, question] : [message]));
-    if (!this.#channel.owner || shown.length === 0) return true;
+  /** Takes the text from each message that is now void or erased, and from the quotes of it. */
+  async #rejudge() {
+    const shown = [...new Set(this.#rows.flatMap(({ message, question }) => (question ? [message, question] : [message])))];
+    if (shown.length === 0) return;
     const body = JSON.stringify({ messages: shown.map(({ post, author, under }) => ({ post, author, under })) });
     const { verdicts } = await call("POST", `/channels/${this.id}/verdicts`, { body, signal: this.#abort.signal });
-    // A message that does not decrypt is void whatever its verdict.
-    return shown.every((message, i) => (!verdicts[i].void || message.void) && (!verdicts[i].erased || message.erased));
+    for (const [i, message] of shown.entries()) {
+      // A message that does not decrypt is void whatever its verdict.
+      if ((!verdicts[i].void || message.void) && (!verdicts[i].erased || message.erased)) continue;
+      Object.assign(message, { void: verdicts[i].void, erased: verdicts[i].erased, payload: "" });
+      for (const entry of this.#rows) {
+        if (entry.message === message) entry.row.replaceWith(entry.row = this.#draw(message, entry.question));
+        else if (entry.question === message) this.#quote(entry.row, message);
+      }
+    }
   }
 
   showEarlier() {
@@ -117,12 +127,16 @@ class Preview {
    * @param {"replace" | "append" | "prepend"} how
    */
   async #add(page, how) {
+    for (const message of page) this.#room.names.learn(message, postOf(message).name);
     const known = [...page, ...this.#rows.map(({ message }) => message)];
     const added = await Promise.all(page.map(async (message) => {
+      const drawn = this.#rows.find((entry) => entry.message.id === message.id && !entry.message.void); // its picture may be open
+      if (drawn && how === "replace") return drawn;
       const question = await this.#question(message, known);
       return { message, question, row: this.#draw(message, question) };
     }));
     this.#abort.signal.throwIfAborted();
+    say("preview-note", "");
     const box = part("preview-scroller");
     const fromEnd = box.scrollHeight - box.scrollTop;
     const follows = how === "replace" || fromEnd - box.clientHeight < NEAR_PX;
@@ -157,43 +171,63 @@ class Preview {
    * @returns {HTMLElement}
    */
   #draw(message, question) {
-    const goTo = () => this.#rows.find((entry) => entry.message.id === question?.id)?.row.scrollIntoView();
-    const row = logRow(message, postOf(message), message.author === this.#self, goTo);
-    const [quote, post] = [row.querySelector(".quote"), question && postOf(question)];
-    if (post) quote?.replaceChildren(element("bdi", "who", post.name || "anonymous"), " ", isolated(quoteOf(post)));
-    else quote?.replaceChildren("a message that the keepers do not have");
+    const goTo = () => {
+      const target = this.#rows.find((entry) => entry.message.id === question?.id);
+      if (target) return target.row.scrollIntoView();
+      row.querySelector(".quote")?.classList.toggle("whole"); // it is older than the window
+      this.#quote(row, question);
+    };
+    const row = logRow(message, this.#room.names.postOf(message), message.author === this.#room.self, goTo);
+    this.#quote(row, question);
     return row;
+  }
+
+  /**
+   * @param {HTMLElement} row
+   * @param {Message | undefined} question
+   */
+  #quote(row, question) {
+    const [quote, post] = [row.querySelector(".quote"), question && this.#room.names.postOf(question)];
+    if (!post) return quote?.replaceChildren("a message that the keepers do not have");
+    quote?.replaceChildren(element("bdi", "who", post.name || "anonymous"), " ", isolated(quote.matches(".whole") ? summaryOf(post.text) : quoteOf(post)));
   }
 }
 
 /** @type {Preview | undefined} */
 let open;
 let askedFor = ""; // the channel whose preview the user has opened by hand
+let readingLog = false; // true if the user has turned to the log since the preview opened, and not back
+
+/** @type {(id: string) => boolean} reports whether the preview shows a message */
+export const previewed = (id) => open?.shows(id) ?? false;
 
 /**
  * Opens or closes the preview, as the open channel's status requires.
  * @param {Channel | undefined} channel
- * @param {string} self the node's key
+ * @param {Room} room that channel's
  */
-export function showPreview(channel, self) {
+export function showPreview(channel, room) {
   if (askedFor !== channel?.id) askedFor = "";
   // Once it is open it stays until the log has caught up, or it would close a few hundred messages early.
   const behind = channel?.fleet !== undefined && (farBehind(channel) || (open?.id === channel.id && !askedFor && channel.catching_up));
   const wanted = behind || askedFor ? channel : undefined;
-  if (open?.id !== wanted?.id) {
-    open?.close();
-    open = wanted && new Preview(wanted, self);
-  }
+  const caughtUp = !wanted && open?.id === channel?.id && !part("skip-ahead").hidden;
   part("preview").hidden = !wanted;
   part("skip-ahead").hidden = !behind;
   part("close-preview").hidden = behind;
+  if (open?.id === wanted?.id) return;
+  const followOn = caughtUp && !readingLog; // the log now has what the user was reading
+  open?.close();
+  [open, readingLog] = [wanted && new Preview(wanted, room), false];
+  if (followOn) room.showEnd();
 }
 
 /**
  * @param {() => Channel} current returns the open channel
- * @param {() => void} changed follows when the user has opened or closed the preview, or skipped ahead
+ * @param {() => void} changed follows when the user has opened or closed the preview
+ * @param {(channel: Channel) => void} skipped follows when they have skipped ahead
  */
-export function startPreview(current, changed) {
+export function startPreview(current, changed, skipped) {
   part("preview-earlier").onclick = () => open?.showEarlier();
   for (const [id, opens] of /** @type {const} */ ([["open-preview", true], ["close-preview", false]])) {
     part(id).onclick = () => {
@@ -201,6 +235,11 @@ export function startPreview(current, changed) {
       changed();
     };
   }
-  part("skip-ahead").onclick = () =>
-    call("POST", `/channels/${current().id}/skip?wait=${SKIP_SECONDS}`, { timeout: 1000 * (SKIP_SECONDS + 1) }).then(changed, report);
+  for (const id of ["scroller", "preview"]) {
+    for (const type of ["pointerdown", "wheel", "keydown"]) part(id).addEventListener(type, () => { readingLog = id === "scroller"; }, { passive: true });
+  }
+  part("skip-ahead").onclick = () => {
+    const channel = current();
+    call("POST", `/channels/${channel.id}/skip?wait=${SKIP_SECONDS}`, { timeout: 1000 * (SKIP_SECONDS + 1) }).then(() => skipped(channel), report);
+  };
 }

@@ -3,8 +3,10 @@
 import { call, indexOf, positionLost, postOf } from "./api.js";
 import { $, element, isolated, list, plural, say } from "./dom.js";
 import { notify, report } from "./errors.js";
+import { markHoles } from "./holes.js";
 import { early, read } from "./kept.js";
 import { Names } from "./names.js";
+import { previewed } from "./preview.js";
 import { label, logRow, pointUp, quoteOf, row } from "./rows.js";
 import { saved } from "./sender.js";
 import { Ticks } from "./ticks.js";
@@ -321,8 +323,8 @@ export class Room {
     this.#toEnd();
   }
 
-  /** Moves to the end, where the user has just written. What they had yet to see stays unread. */
-  showSent() {
+  /** Moves to the end, where the user has just written or previewed. What they had yet to see stays unread. */
+  showEnd() {
     if (!this.#following && unreadCounter()(this.#channel) > 0) [this.#missed, this.#held] = [this.#missed ?? readUpTo(this.#channel), true];
     this.#toEnd();
   }
@@ -335,8 +337,8 @@ export class Room {
   }
 
   /** Keeps a message that the node has just saved in view, whether or not the node answers again. */
-  showSaved({ name, text, key }, id) {
-    if (!this.#shown(id)) this.#justSaved.set(id, { name, text, key });
+  showSaved({ name, text, file, key }, id) {
+    if (!this.#shown(id)) this.#justSaved.set(id, { name, text, file, key });
     this.#showPending();
   }
 
@@ -344,7 +346,7 @@ export class Room {
     const recent = [...this.#justSaved].filter(([id]) => !this.#pending.some((message) => message.id === id)).map(([id, post]) => ({ id, post }));
     // The log may have another try of the same send.
     const logged = ({ key }) => key && this.#rows.some((entry) => entry.key === key);
-    list($("pending"), [...this.#pending, ...recent].filter(({ post }) => !logged(post)), ({ id, post }) => this.#drawOwn(row(this.self, post), id, post));
+    list($("pending"), [...this.#pending, ...recent].filter(({ id, post }) => !logged(post) && !previewed(id)), ({ id, post }) => this.#drawOwn(row(this.self, post), id, post));
   }
 
   /** Moves the window to a message, however old. */
@@ -398,9 +400,6 @@ export class Room {
     return messages.map((message) => this.#draw(message));
   }
 
-  /** Returns a message's post. A removed one has lost its name, and takes the last that its author has used. */
-  #postOf(message) { return message.erased || message.void ? { ...postOf(message), name: this.names.get(message.author) ?? "" } : postOf(message); }
-
   /** Draws the removed messages anew whose authors' names have come later. */
   #credit() {
     for (const entry of this.#rows) if (entry.message.erased && !entry.name && this.names.get(entry.message.author)) this.#redraw(entry);
@@ -409,7 +408,7 @@ export class Room {
   #redraw(entry) { entry.row.replaceWith(Object.assign(entry, this.#draw(entry.message)).row); }
 
   #draw(message) {
-    const post = this.#postOf(message);
+    const post = this.names.postOf(message);
     const own = message.author === this.self && !hidden(message);
     const made = logRow(message, post, own, (id) => this.#goTo(id));
     if (own) this.#drawOwn(made, message.id, post);
@@ -427,7 +426,7 @@ export class Room {
     this.#credit();
     for (const quote of [...$("log").querySelectorAll(".quote:not(.sought)")].reverse()) {
       const question = await this.#find(quote.dataset.id);
-      const post = question && this.#postOf(question);
+      const post = question && this.names.postOf(question);
       this.#quoted.set(quote, question);
       if (post) quote.replaceChildren(element("bdi", "who", post.name || "anonymous"), " ", isolated(quoteOf(post)));
       else quote.replaceChildren("a message that is not kept here");
@@ -509,6 +508,7 @@ export class Room {
 
   #settle() {
     if (this.#abort.signal.aborted) return; // the screen is another room's by now, and says nothing of what was read here
+    markHoles($("log"), this.#rows, this.#channel.gaps);
     this.#showButtons();
     // With the same shape only the reader can have scrolled, and the event for that may still be on its way.
     const shape = `${$("scroller").scrollHeight} ${$("scroller").clientHeight} ${this.#last}`;
@@ -539,7 +539,7 @@ export class Room {
     const { bottom } = $("scroller").getBoundingClientRect();
     const seen = this.#following ? this.#rows.at(-1) : this.#rows.findLast(({ row }) => row.getBoundingClientRect().bottom <= bottom);
     if (seen && watched() && !this.#away && !this.#held && !this.#stale && markRead(this.id, seen.message)) this.#changed();
-    const fresh = unreadCounter()(this.#channel);
+    const fresh = unreadCounter()(this.#channel, indexOf(seen?.message.position ?? 0));
     say("below", !this.#following && `↓ ${fresh > 0 ? plural(fresh, "new message") : "Latest"}`);
   }
 }

@@ -5,7 +5,7 @@ import { answer, mention, rewrite } from "./composer.js";
 import { avatar, button, clip, element, isolated, list, short } from "./dom.js";
 import { unsent } from "./kept.js";
 import { offerRemoval, offerRole } from "./members.js";
-import { mentionOf } from "./mentions.js";
+import { mentionOf, noteAuthor } from "./mentions.js";
 
 const QUOTE_WIDTH = 80;
 const SKEW_MS = 60_000; // how far an author's clock may run ahead of this node's
@@ -14,7 +14,7 @@ export const quoteOf = (post) => clip(summaryOf(post.text), QUOTE_WIDTH);
 
 export function row(author, post) {
   const heading = element("div", "heading", element("bdi", "who", post.name || "anonymous"), element("span", "key", short(author)));
-  return element("article", "", avatar(author, post.name), element("div", "body", heading, element("p", "", contentOf(post.text))));
+  return element("article", "", avatar(author, post.name), element("div", "body", heading, element("p", "", contentOf(post))));
 }
 
 /** Writes out a time, with its date unless that is today's. */
@@ -42,6 +42,7 @@ function addTime(made, { written }, arrival) {
 export function logRow(message, post, own, goTo) {
   if (message.repeat || message.void) return element("div", "repeat"); // it takes no room, but has a place to scroll past
   const made = row(message.author, post);
+  noteAuthor(message.author);
   addTime(made, post, message.arrived);
   if (message.late) made.querySelector("p").before(element("div", "late", "Late: this had been given up, so replies to it may be above."));
   if (post.reply_to) {

@@ -4,6 +4,7 @@
 import { call } from "./api.js";
 import { explain } from "./errors.js";
 import { early, own, unsent } from "./kept.js";
+import { keepCopy } from "./lost.js";
 import { watch } from "./voided.js";
 
 // Only these say that the node has not saved the message and never will, so that it is safe to edit it.
@@ -23,7 +24,9 @@ const note = ({ key }, more) => unsent.get(key) && unsent.set(key, { ...unsent.g
 
 /** Notes that the node has saved, under that ID, what the user wrote with that key. Reports whether that is news. */
 export function saved(channel, key, id) {
-  if (!unsent.get(key)) return false;
+  const message = unsent.get(key);
+  if (!message) return false;
+  keepCopy(channel, id, message).catch(console.error);
   unsent.delete(key);
   own.set(id, { id, key, channel: channel.id });
   if (channel.synced) early.delete(channel.id);
@@ -35,11 +38,11 @@ const base64 = (text) => btoa(Array.from(new TextEncoder().encode(text), (byte) 
 
 /** Returns the message's ID once the node has saved it. */
 async function offer(channel, message, device) {
-  const { key, name, text, answers, written, mentions = [] } = message;
+  const { key, name, text, file, answers, written, mentions = [] } = message;
   note(message, { device });
   const given = [...(answers ? [["answers", answers]] : []), ...mentions.map((member) => ["mentions", member])];
   const query = given.length > 0 ? `?${new URLSearchParams(given)}` : "";
-  const body = JSON.stringify({ name, text, reply_to: answers || undefined, key, written });
+  const body = JSON.stringify({ name, text, file, reply_to: answers || undefined, key, written });
   const { id } = await call("POST", `/channels/${channel.id}/messages${query}`, { body, headers: { "Idempotency-Key": key } });
   await watch(channel, [{ id, payload: base64(body) }]);
   return id;

@@ -1,5 +1,6 @@
 // What the page says about the health of the node and of a channel.
 
+import { keepersSilent } from "./check.js";
 import { offerDiscard } from "./dialogs.js";
 import { $, avatar, button, element, isolated, list, nameOf, plural, say, short } from "./dom.js";
 
@@ -25,8 +26,9 @@ function departure({ outbox, replaced }) {
 }
 
 /** Says why nothing answers. A node cannot tell servers that are down from a network that blocks them, unless something else answers. */
-function silence({ way, fleet, neighbours }) {
-  if (way.state !== "blocked") return false;
+function silence(channel) {
+  const { way, fleet, neighbours } = channel;
+  if (way.state !== "blocked" && !keepersSilent(channel)) return false;
   if (fleet) return `The keepers do not answer.${neighbours.length > 0 ? "" : " They may be down, or this network may block them."}`;
   return neighbours.length === 0 && "No server answers. UDP may be blocked on this network, and no tunnel opens.";
 }

@@ -66,11 +66,11 @@ export async function placeMarks(channels, marks, run) {
   }
 }
 
-/** Returns a function that counts a channel's unread messages. */
+/** Returns a function that counts a channel's unread messages, or only those after an index. */
 export function unreadCounter() {
   const sent = own.all();
-  return (channel) => {
-    const [from, to] = [indexOf(readUpTo(channel)), indexOf(channel.end)];
+  return (channel, after = 0) => {
+    const [from, to] = [Math.max(after, indexOf(readUpTo(channel))), indexOf(channel.end)];
     const known = new Set([...sent.filter((m) => m.channel === channel.id).map((m) => m.index), ...(sifted.get(channel.id)?.indexes ?? [])]);
     return Math.max(0, to - from - [...known].filter((index) => index > from && index <= to).length);
   };
