@@ -59,8 +59,8 @@ func TestAHungUploadCanBeCancelledAndAFileKeepsItsNameAndQuestion(t *testing.T) 
 func TestSlowDownloadsDoNotStopTheChat(t *testing.T) {
 	t.Parallel()
 	ann := Found(t)
-	for range 7 {
-		ann.Say(post("Ann", anyRef))
+	for _, letter := range "BCDEFGH" { // a browser has requests for one URL wait for each other
+		ann.Say(post("Ann", strings.Replace(anyRef, "A", string(letter), 1)))
 	}
 	var transfers atomic.Int32
 	b := openTab(t, startNode(t, ann).withFiles(func() bool { return transfers.Add(1) <= 2 }))
