@@ -120,9 +120,9 @@ func (a *app) watch(ctx context.Context) {
 			a.rec.add(event{At: asked, Kind: keeps, Position: s.Start})
 		}
 		if len(s.Missing) > 0 {
-			parked, err := a.parked(ctx, s.Missing)
+			parked, lowest, err := a.parked(ctx, s.Missing)
 			a.unexpected("the parked messages", err)
-			a.rec.add(event{At: asked, Kind: missing, IDs: s.Missing, Parked: parked})
+			a.rec.add(event{At: asked, Kind: missing, IDs: s.Missing, Parked: parked, ID: lowest})
 		}
 		if s.OutboxLost > lost {
 			a.rec.add(event{Kind: dropped, Size: s.OutboxLost - lost})

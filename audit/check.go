@@ -201,13 +201,21 @@ func (h *history) checkAbsent(reader *life, needed map[string]int) {
 	}
 }
 
-// isOvertaken reports whether an earlier entry was written by a later life of this entry's author, or on another member that runs a plain copy of the same folder.
+// isOvertaken reports whether an earlier entry was written by a later life of this entry's author, or on another member that runs a plain copy of the same folder,
+// or by a member that may have read it before a restore or while it was blocked.
 func (h *history) isOvertaken(l *life, place int) bool {
 	forgotten := h.byID[l.log[place].ID]
 	return forgotten != nil && slices.ContainsFunc(l.log[:place], func(e event) bool {
 		s := h.byID[e.ID]
-		return s != nil && s.life.author == forgotten.life.author &&
-			(s.life.member == forgotten.life.member && s.life.number > forgotten.life.number || s.life.member != forgotten.life.member && h.hasPlainCopy(s.life.author))
+		return s != nil && (s.mayHaveSeen(forgotten) || s.life.author == forgotten.life.author &&
+			(s.life.member == forgotten.life.member && s.life.number > forgotten.life.number || s.life.member != forgotten.life.member && h.hasPlainCopy(s.life.author)))
+	})
+}
+
+// mayHaveSeen reports whether the sender was restored after another send, or had listed blocked messages that were no higher.
+func (s *send) mayHaveSeen(other *send) bool {
+	return s.life.number > 1 && other.try.At < s.life.events[0].At || slices.ContainsFunc(only(s.life.events, missing), func(e event) bool {
+		return e.ID != "" && (e.At < s.savedAt || s.savedAt == 0) && heightOf(e.ID) <= heightOf(other.id)
 	})
 }
 

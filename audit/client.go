@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -151,16 +152,17 @@ func (c client) page(ctx context.Context, direction, position string) ([]event, 
 	return entries, err
 }
 
-// parked returns those of ids that the node shows as waiting for an earlier message.
-func (c client) parked(ctx context.Context, ids []string) (among []string, err error) {
+// parked returns those of ids that the node shows as waiting for an earlier message, and the lowest of all that it shows.
+func (c client) parked(ctx context.Context, ids []string) (among []string, lowest string, err error) {
 	var reply struct{ Messages []struct{ ID string } }
 	err = c.get(ctx, c.channel+"/blocked?limit=1000", &reply)
 	for _, m := range reply.Messages {
+		lowest = cmp.Or(lowest, m.ID)
 		if slices.Contains(ids, m.ID) {
 			among = append(among, m.ID)
 		}
 	}
-	return among, err
+	return among, lowest, err
 }
 
 // stream hands over each message after a position, until the stream breaks.

@@ -30,7 +30,7 @@ const (
 	forgotten kind = "forgotten" // the node called a saved message unknown: ID
 	stale     kind = "stale"     // the node rejected a position of this life: Position
 	accepted  kind = "accepted"  // the node accepted the last position of an earlier life: Position
-	missing   kind = "missing"   // the status lists IDs, of which the node also shows Parked
+	missing   kind = "missing"   // the status lists IDs, of which the node also shows Parked; ID is the lowest blocked message
 	gap       kind = "gap"       // the status newly lists IDs as given up
 	keeps     kind = "keeps"     // a log with a retention limit still held all after Position
 	began     kind = "began"     // the status first shows a floor, or that the node is synced

@@ -43,9 +43,9 @@ var fates = map[string]string{
 	// These may be untrue of an older log.
 	"MaybeShortened": "LR", "Proven": "LR", "Recovery": "LR", "Shortened": "LR",
 	// These say who has the folder, and since when.
-	"MadeAt": "LD", "Overtaken": "LD", "Resuming": "LD", "MemberList": "LD",
+	"Listed": "LD", "MadeAt": "LD", "Overtaken": "LD", "Resuming": "LD", "MemberList": "LD",
 	// Each copy has a chain and an ID of its own.
-	"Mark": "LRD", "Number": "LRD", "PriorMark": "LRD", "Restored": "LRD", "Written": "LRD",
+	"Mark": "LRD", "Number": "LRD", "PriorMark": "LRD", "Restore": "LRD", "Restored": "LRD", "Written": "LRD",
 }
 
 var events = map[string]func(*folder.Settings) error{

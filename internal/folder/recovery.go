@@ -3,6 +3,8 @@ package folder
 import (
 	"fmt"
 
+	"kestrel.example/skein/internal/format/blocked"
+	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 )
 
@@ -57,6 +59,10 @@ type Continuity struct {
 	// Written is a message that it wrote while it may have lacked earlier ones. While Resuming, the next takes its place.
 	Written  Written `json:"written,omitzero"`
 	Resuming bool    `json:"resuming,omitempty"`
+	// Restore is set when the folder finds that it is a backup or an older copy. Its next messages say so.
+	Restore resume.Restore `json:"restore,omitzero"`
+	// Listed covers the blocked messages that the app has been shown.
+	Listed []blocked.Span `json:"listed,omitempty"`
 	// Overtaken holds the latest own messages that came back only after it had written later ones.
 	Overtaken []wire.ID `json:"overtaken,omitempty"`
 }

@@ -21,7 +21,7 @@ func (c *Commit) Batch() *disk.Batch {
 // planBatch works out whether a journal can stand in.
 func (s *Store) planBatch(c *Commit) {
 	jobs := len(c.mend.files)+len(c.renew.files)+len(c.stubs.files) > 0 || c.keys != nil || c.trim != nil || c.skip != nil ||
-		c.resumed != nil || c.rewrite != nil || c.erase != nil || c.redact != nil || c.seal != nil && !c.seal.step
+		c.overtakers != nil || c.rewrite != nil || c.erase != nil || c.redact != nil || c.seal != nil && !c.seal.step
 	troubled := c.err != nil || s.fault != nil || c.probeName != "" || s.outbox.Stale
 	if c.onlyAppends = c.onlyAppends && !jobs && !troubled && !c.scrubs && len(c.batch.Appends) > 0; !c.onlyAppends {
 		return

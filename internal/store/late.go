@@ -8,27 +8,19 @@ import (
 )
 
 // An entry is marked late if an earlier one may have been written after it. Either the member had stopped waiting for it,
-// or its author had forgotten it and written on.
+// or another message has overtaken it.
 
 // isLate reports that of m, which has come in b.
 func (s *Store) isLate(b *wire.Bundle, m *wire.Message) bool {
-	if b.Contents.Low < s.skipMarkers.Above && s.skipMarkers.Late(b, m) {
-		return true
-	}
-	// A log that has lost its end gets that message again, after its ancestors.
-	overtaker, found := s.resumptions.Overtaker(m)
-	return found && (s.Has(overtaker) || overtaker.Height < s.Watermark())
+	return s.wasPassed(b, m) || s.overtakers.WasListed(m) || s.Overtaken(b, m)
 }
 
-func (s *Store) mayHoldLate(b *wire.Bundle) bool {
-	return b.Contents.Low < s.skipMarkers.Above || !s.resumptions.Empty()
+func (s *Store) wasPassed(b *wire.Bundle, m *wire.Message) bool {
+	return b.Contents.Low < s.skipMarkers.Above && s.skipMarkers.Late(b, m)
 }
 
 // lateCount returns one more than the index of the highest late message of b, or 0.
 func (s *Store) lateCount(b *wire.Bundle, skipped *logfile.Skips) (count int) {
-	if !s.mayHoldLate(b) {
-		return 0
-	}
 	for i := range b.Messages {
 		m := &b.Messages[i]
 		if !skipped.Has(i) && (count == 0 || m.ID.Height > b.Messages[count-1].ID.Height) && s.isLate(b, m) {
@@ -39,6 +31,7 @@ func (s *Store) lateCount(b *wire.Bundle, skipped *logfile.Skips) (count int) {
 }
 
 // lateApart returns the messages of b that must be logged alone, in order: its late ones, and its lower new ones too if those follow any.
+// An overtaken message can show that the next is overtaken too, so then all are.
 func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	if b.Solo() || s.lateCount(b, nil) == 0 {
 		return nil, nil
@@ -48,6 +41,7 @@ func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	if err != nil || count == 0 {
 		return nil, err
 	}
+	overtaken, top := s.Overtaken(b, &b.Messages[count-1]), b.Messages[count-1].ID.Height
 	var news []wire.ID
 	var low []*wire.Message
 	for i := range b.Messages {
@@ -55,7 +49,7 @@ func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 		case h.Skips.Has(i):
 		case s.isLate(b, m):
 			late, low = append(late, m), append(low, m)
-		case m.ID.Height <= b.Messages[count-1].ID.Height:
+		case overtaken || m.ID.Height <= top:
 			news, low = append(news, m.ID), append(low, m)
 		}
 	}
@@ -65,21 +59,8 @@ func (s *Store) lateApart(b *wire.Bundle) (late []*wire.Message, err error) {
 	switch {
 	case len(news) == 0:
 		return nil, nil
-	case slices.ContainsFunc(late, followsNews):
+	case overtaken || slices.ContainsFunc(late, followsNews):
 		return low, nil
 	}
 	return late, nil
-}
-
-// ResumedAt returns the date of the message by which a device with this node's key has last resumed, or 0.
-func (s *Store) ResumedAt(device wire.FolderMark) uint64 {
-	return s.resumptions.Date(s.options.Author, device)
-}
-
-// notingResumptions extends a visitor of the unsealed records, since a crash may have come before their commit.
-func (s *Store) notingResumptions(visit recordVisitor) recordVisitor {
-	return func(record int, b *wire.Bundle, skipped *logfile.Skips) {
-		s.resumptions.Note(b)
-		visit(record, b, skipped)
-	}
 }

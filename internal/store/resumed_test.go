@@ -1,9 +1,14 @@
 package store
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
+	"kestrel.example/skein/internal/format/blocked"
 	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store/disk/memdisk"
@@ -11,7 +16,7 @@ import (
 )
 
 func resumedAt(date uint64, deps ...wire.ID) *wire.Bundle {
-	return wire.Draft{Nonce: wire.Nonce{byte(date), 9}, Date: date, Deps: deps, Extensions: resume.Add(nil, wire.FolderMark{0, 1})}.Sign(testChannel, testKey)
+	return wire.Draft{Nonce: wire.Nonce{byte(date), 9}, Date: date, Deps: deps, Extensions: resume.Add(nil, resume.Notice{Device: wire.FolderMark{0, 1}})}.Sign(testChannel, testKey)
 }
 
 func datedAt(date uint64, deps ...wire.ID) *wire.Bundle {
@@ -60,11 +65,80 @@ func TestOnlyTheDeviceThatResumedHasLateMessages(t *testing.T) {
 	earlier := resumedAt(100, root.ID) // from the same backup, under a mark that the second restore does not know
 	sequel := wire.Draft{Nonce: earlier.Messages[0].Nonce, Date: 101, Deps: []wire.ID{earlier.ID}}.Sign(testChannel, testKey)
 	otherDevice := wire.Draft{Nonce: wire.Nonce{0, 2}, Date: 20}.Sign(testChannel, testKey)
-	olderCopy := datedAt(2000, root.ID)
-	for _, b := range []*wire.Bundle{root, resumedAt(1000, root.ID), earlier, sequel, otherDevice, olderCopy} {
+	resumed := resumedAt(1000, root.ID)
+	aheadOfTheClock := datedAt(2000, root.ID)
+	original := datedAt(2001, aheadOfTheClock.ID, resumed.ID, sequel.ID) // it still runs, and has heard of its copies
+	for _, b := range []*wire.Bundle{root, resumed, earlier, sequel, otherDevice, aheadOfTheClock, original, datedAt(2002, original.ID)} {
 		must(t, errors.Join(s.Append(b), s.Flush()))
 	}
-	same(t, "marks", marks(t, s), []bool{false, false, true, true, false, false})
+	same(t, "marks", marks(t, s), []bool{false, false, true, true, false, true, false, false})
+}
+
+// byHal is a message of another author. A date of 0 is none.
+func byHal(date uint64, deps ...wire.ID) *wire.Bundle {
+	return wire.Draft{Date: date, Deps: deps}.Sign(testChannel, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{'h'}, ed25519.SeedSize)))
+}
+
+func restoredAt(date uint64, deps ...wire.ID) *wire.Bundle {
+	notice := resume.Notice{Device: wire.FolderMark{0, 1}, Restore: resume.Restore{At: date}}
+	return wire.Draft{Nonce: wire.Nonce{9, 9}, Date: date + 40, Deps: deps, Extensions: resume.Add(nil, notice)}.Sign(testChannel, testKey)
+}
+
+// logAcrossStarts seals the log and starts again after each bundle, if asked to. It returns the marks.
+func logAcrossStarts(t *testing.T, restarts bool, bundles ...*wire.Bundle) []bool {
+	d := memdisk.New()
+	s := open(t, d, 1)
+	for _, b := range bundles {
+		if must(t, errors.Join(s.AppendExactly(b), s.Flush())); restarts {
+			must(t, errors.Join(s.rotate(), s.Flush()))
+			d.PowerLoss(nil)
+			s = open(t, d, 1)
+		}
+	}
+	return marks(t, s)
+}
+
+func TestWhichMessagesAreOvertaken(t *testing.T) {
+	t.Parallel()
+	root := datedAt(10)
+	restored, snapshot := restoredAt(1000, root.ID), datedAt(1000, root.ID)
+	read, news := byHal(500, root.ID), byHal(1010, root.ID)
+	streamed, answer := byHal(0, read.ID), datedAt(600, read.ID)
+	gaveUp := wire.Draft{Date: 1040, Deps: []wire.ID{read.ID}, Extensions: resume.Add(nil, resume.Notice{Restore: resume.Restore{At: 1000, GaveUp: true}})}.Sign(testChannel, testKey)
+	reply := wire.Draft{Deps: []wire.ID{root.ID}, Extensions: blocked.Add(nil, blocked.With(nil, []*wire.Message{&streamed.Messages[0]}))}.Sign(testChannel, testKey)
+	slow := byHal(20, restored.ID)
+	for name, c := range map[string]struct {
+		after []*wire.Bundle
+		late  []bool
+	}{
+		"another's from before a restore":    {[]*wire.Bundle{restored, read, streamed}, []bool{false, true, true}},
+		"those packed together":              {[]*wire.Bundle{restored, pack(nil, read, streamed)}, []bool{false, true, true}},
+		"its stream, until that has met her": {[]*wire.Bundle{restored, read, byHal(0, read.ID, restored.ID)}, []bool{false, true, false}},
+		"another's from after a restore":     {[]*wire.Bundle{restored, news, byHal(0, news.ID)}, []bool{false, false, false}},
+		"another's after any other loss":     {[]*wire.Bundle{resumedAt(1000, root.ID), read}, []bool{false, false}},
+		"a known member's, whose dates lag":  {[]*wire.Bundle{read, restoredAt(1000, read.ID), byHal(501, read.ID)}, []bool{false, false, false}},
+		"the same, if she gave him up":       {[]*wire.Bundle{read, gaveUp, byHal(501, read.ID)}, []bool{false, false, true}},
+		"one that was listed":                {[]*wire.Bundle{reply, read, streamed, byHal(0, streamed.ID)}, []bool{false, false, true, false}},
+		"a follower's with a slow clock":     {[]*wire.Bundle{restored, slow, byHal(21, slow.ID)}, []bool{false, false, false}},
+		"a snapshot's, at the same height":   {[]*wire.Bundle{snapshot, datedAt(600, root.ID)}, []bool{false, true}},
+		"a snapshot's, higher":               {[]*wire.Bundle{snapshot, read, answer, datedAt(0, answer.ID)}, []bool{false, false, true, true}},
+		"a snapshot's, in order":             {[]*wire.Bundle{read, answer, snapshot}, []bool{false, false, false}},
+		"a chain whose clock is set back":    {[]*wire.Bundle{snapshot, byHal(1001, snapshot.ID), datedAt(20, byHal(1001, snapshot.ID).ID)}, []bool{false, false, false}},
+	} {
+		for _, restarts := range []bool{false, true} {
+			same(t, fmt.Sprintf("%s (restarts: %v)", name, restarts), logAcrossStarts(t, restarts, append([]*wire.Bundle{root}, c.after...)...)[1:], c.late)
+		}
+	}
+}
+
+func TestAForgottenStreamIsMarkedToItsEnd(t *testing.T) {
+	t.Parallel()
+	root := datedAt(10)
+	bundles := []*wire.Bundle{root, restoredAt(1000, root.ID), byHal(500, root.ID)}
+	for range 2 * maxWalk {
+		bundles = append(bundles, byHal(0, bundles[len(bundles)-1].ID))
+	}
+	same(t, "marks", logAcrossStarts(t, false, bundles...)[2:], slices.Repeat([]bool{true}, len(bundles)-2))
 }
 
 func TestANewMessageIsNotMarkedForBeingPackedUnderALateOne(t *testing.T) {
@@ -82,7 +156,7 @@ func TestALogThatHasLostAResumptionMarksNothingThatComesBeforeItAgain(t *testing
 	whole, d := memdisk.New(), memdisk.New()
 	s := open(t, whole, 1)
 	must(t, errors.Join(s.Append(root), s.Append(resumed), s.Flush()))
-	put(t, d, s.path(past.ResumedName), contentOf(t, whole, s.path(past.ResumedName)))
+	put(t, d, s.path(past.OvertakersName), contentOf(t, whole, s.path(past.OvertakersName)))
 	s = open(t, d, 2)
 	must(t, errors.Join(s.Append(root), s.Append(resumed), s.Flush()))
 	same(t, "marks", marks(t, s), []bool{false, false})

@@ -28,7 +28,7 @@ var smallFiles = map[string]func(*Store) []byte{
 	past.BorrowedName:                         func(s *Store) []byte { v := s.skipMarkers.Stored(); return v.Borrowed.Append(nil) },
 	past.SkippedName:                          func(s *Store) []byte { return past.CutData(s.skipMarkers.Stored().SkippedCut) },
 	past.StartName:                            func(s *Store) []byte { return past.CutData(s.skipMarkers.Stored().StartCut) },
-	past.ResumedName:                          func(s *Store) []byte { return s.resumptions.Data() },
+	past.OvertakersName:                       func(s *Store) []byte { return s.overtakers.Data() },
 	age.FileName:                              func(s *Store) []byte { return s.clock.Append(nil) },
 }
 

@@ -45,7 +45,7 @@ func withSmallFiles(t *testing.T, d *memdisk.Disk, bare bool) *Store {
 func knowledge(t *testing.T, s *Store) string {
 	forgotten := s.Forgotten()
 	return fmt.Sprint([]any{s.First(), readAll(t, s), s.Heads(), s.Floor(), s.Watermark(), forgotten.Append(nil), s.past.Runs, s.past.Ledgers,
-		s.resumptions.Data(), s.skipStateData(), s.skipMarkers.Borrowed.Append(nil), past.CutData(s.skipMarkers.SkippedCut), past.CutData(s.skipMarkers.StartCut), s.clock.Append(nil)})
+		s.overtakers.Data(), s.skipStateData(), s.skipMarkers.Borrowed.Append(nil), past.CutData(s.skipMarkers.SkippedCut), past.CutData(s.skipMarkers.StartCut), s.clock.Append(nil)})
 }
 
 // badSectors fails the reads of each of those files until it is replaced.

@@ -2,12 +2,14 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/skein/lab/plan"
+	"kestrel.example/skein/lab/scenario"
 )
 
 // This file is the rule on late messages. A mark excuses nothing: a message may come after those that follow it only if
-// the member was entitled to go without it (skipmarker.go), and then it must be marked. A message that its author has
+// the member was entitled to go without it (skipmarker.go), and then it must be marked. A message that an author may have
 // forgotten may be marked too, where it comes after a later one of that author's.
 
 // countLate judges a marked entry. The worker's field skipped must be that of its life.
@@ -27,11 +29,38 @@ func (w *worker) countLate(t *thread, life int, e event) {
 }
 
 // hasOvertaker reports whether the worker's reader has a later message by the entry's author. Unless that author had
-// forgotten the entry, this counts as a fault of order.
+// forgotten the entry, this counts as a fault of order. After a rollback, a message that the entry does not follow will do too,
+// since a reader cannot tell what that phone has forgotten, nor which of its two branches is the older.
 func (w *worker) hasOvertaker(c *ledger, e event) bool {
 	m := &c.byRank[c.bySeq[e.seq]]
 	for rank := range w.reader.got.without(nil) {
-		if later := &c.byRank[rank]; m.author >= 0 && later.author == m.author && later.due > m.due {
+		later := &c.byRank[rank]
+		if m.author < 0 || later.author < 0 {
+			continue
+		}
+		own := later.author == m.author
+		mayForget := w.followsRollback(later) || own && w.followsRollback(m)
+		if own && later.due > m.due || mayForget && !c.precedes(rank, c.bySeq[e.seq]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *worker) followsRollback(m *message) bool {
+	for hit := range w.history.Of(int(m.author)) {
+		if hit.Kind == scenario.Rollback && time.Duration(hit.At) <= asDuration(m.due) {
+			return true
+		}
+	}
+	return false
+}
+
+// precedes reports whether the author of the message with the later rank had sent or got the other.
+func (c *ledger) precedes(rank, later uint32) bool {
+	for at := later; at != none; at = c.byRank[at].previous {
+		p := &c.byRank[at].past
+		if rank < p.floor || slices.ContainsFunc(p.words, func(w word) bool { return w.index == int(rank/64) && w.bits>>(rank%64)&1 == 1 }) {
 			return true
 		}
 	}

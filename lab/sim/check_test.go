@@ -24,12 +24,17 @@ func (p *person) checkMark(e store.Entry) {
 	}
 }
 
-// hasOvertaker reports whether the app has read a later message under m's key, whose author did not know of m.
+// hasOvertaker reports whether the app has read a later message whose author did not know of m: under m's key, or from a phone that was restored since m.
+// A snapshot with a slow clock looks the same to a reader, with the two in each other's roles.
 func (p *person) hasOvertaker(m *wire.Message) bool {
 	earlier := p.story.said[m.ID]
 	return earlier != nil && slices.ContainsFunc(p.log, func(id wire.ID) bool {
 		u := p.story.said[id]
-		return u != nil && u.key == m.Author && u.sentAt >= earlier.sentAt && !slices.Contains(u.after, m.ID)
+		if u == nil || slices.Contains(u.after, m.ID) {
+			return false
+		}
+		looksLater := u.key == m.Author && u.sentAt.Add(u.skew) > earlier.sentAt.Add(earlier.skew) && !slices.Contains(earlier.after, id)
+		return looksLater || (u.key == m.Author || u.author.restoredAt >= earlier.sentAt) && u.sentAt >= earlier.sentAt
 	})
 }
 

@@ -29,7 +29,7 @@ func TestRestoredAuthorThatWritesAheadOfAForgottenMessage(t *testing.T) {
 	bob.hears(time.Minute, first)
 	e, err := bob.channel.Get(first)
 	s.expect(err == nil, "Bob can read it: %v", err)
-	s.expect(!e.Late && bob.copies("pay 5") == 1, "he has it once, after its author's later message, and unmarked")
+	s.expect(e.Late && bob.copies("pay 5") == 1, "he has it once, after its author's later message, and marked")
 	s.within(5*time.Minute, "Ann's status names it as overtaken", func() bool { return slices.Contains(ann.status().Overtaken, first) })
 }
 

@@ -52,6 +52,72 @@ func TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported(t *testing.
 	}
 }
 
+// Ann has read Hal's question and answered it, and is restored while he is off and known to nobody else.
+func TestAllThatARestoredPhoneHadSentOrReadIsMarked(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{0, -10 * time.Minute} {
+		s := newStory(t, setting{noIntroducer: true})
+		ann, bob := s.pair()
+		bob.hears(time.Minute, ann.say("hello"))
+		s.wait(time.Minute)
+		backup := ann.archive()
+		bob.kill()
+		hal := s.newcomer()
+		hal.invite.Members = bob.invite.Members
+		hal.restart()
+		question := hal.say("shall I pay?")
+		ann.hears(time.Minute, question)
+		answer := ann.say("pay 5")
+		hal.hears(time.Minute, answer)
+		hal.kill()
+		ann.skew = skew
+		ann.restore(backup)
+		bob.restart()
+		bob.hears(time.Minute, ann.sayWhenFree(surveyTime+2*recoveryWait, "cancel that"))
+		hal.restart()
+		bob.hears(3*time.Minute, question, answer)
+		ann.hears(time.Minute, answer)
+		isLate := func(id wire.ID) bool {
+			entry, err := bob.channel.Get(id)
+			return err == nil && entry.Late
+		}
+		s.expect(isLate(answer), "with her clock off by %v, her answer is marked", skew)
+		ann.reportsOvertaken(answer)
+		if skew == 0 {
+			s.expect(isLate(question), "his question is marked")
+		} else {
+			unmet.Bound(t, isLate(question), "another member's message that a phone with a slow clock has forgotten should be marked")
+		}
+	}
+}
+
+func TestAReaderThatStartsAfterARestoreMarksWhatWasForgotten(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, setting{})
+	ann, bob := s.pair()
+	s.wait(time.Minute)
+	backup := ann.archive()
+	var forgotten []wire.ID
+	for range 12 {
+		forgotten = append(forgotten, ann.say("pay"))
+	}
+	bob.hears(time.Minute, forgotten...)
+	bob.kill()
+	ann.restore(backup)
+	ann.giveUpMissing()
+	ann.say("back")
+	ann.say("and so on")
+	s.wait(time.Minute)
+	s.invite.FromNow = true
+	cat := s.join()
+	s.wait(time.Minute)
+	cat.hears(time.Minute, ann.say("cancel all that"))
+	bob.restart()
+	cat.hears(3*time.Minute, forgotten[len(forgotten)-1])
+	entry, err := cat.channel.Get(forgotten[len(forgotten)-1])
+	s.expect(err == nil && entry.Late, "the last forgotten message is marked: %v", err)
+}
+
 func TestOwnMessageThatComesAfterAGiveUpIsReportedOnlyIfALaterOneWasWritten(t *testing.T) {
 	t.Parallel()
 	for _, writes := range []bool{false, true} {
@@ -100,7 +166,7 @@ func TestSnapshotReportsTheMessagesThatItHasOvertaken(t *testing.T) {
 		ann.reportsOvertaken(overtaken...)
 		if writes {
 			entry, err := ann.channel.Get(forgotten[0])
-			unmet.Bound(t, err == nil && entry.Late, "the snapshot's log marks the forgotten message late: %v, %v", entry.Late, err)
+			s.expect(err == nil && entry.Late, "the snapshot's log marks the forgotten message late: %v, %v", entry.Late, err)
 		}
 	}
 }

@@ -1,27 +1,65 @@
-// Package resume encodes that a message is its device's first since a restore or another loss, so that it may not follow
-// all that the device had written. It is an optional extension, which a release that does not know it carries unchanged.
+// Package resume encodes that a message is among its device's first since a restore or another loss, so that it may not follow
+// all that the device had written or read. It is an optional extension, which a release that does not know it carries unchanged.
 //
-//	extension 4   the folder mark that the device first had[2], in a dated message
+//	extension 4   the folder mark that the device first had[2] | after a restore: its date, gave up[1]
 package resume
 
-import "kestrel.example/skein/internal/format/wire"
+import (
+	"encoding/binary"
+
+	"kestrel.example/skein/internal/format/wire"
+)
 
 const extension = wire.ExtensionType(4)
 
-// Add returns a list of extensions that also says so.
-func Add(list wire.Extensions, device wire.FolderMark) wire.Extensions {
-	return list.With(extension, device[:])
+// Notice is what such a message says.
+type Notice struct {
+	// Device is the folder mark that the device first had.
+	Device wire.FolderMark
+	Restore
 }
 
-// DeviceOf returns the first mark of the device that resumes with a message, if one does. An erased message says nothing.
-func DeviceOf(m *wire.Message) (wire.FolderMark, bool) {
+// Restore says which messages of other members the device may have read and forgotten. The zero value says none.
+type Restore struct {
+	// At is in Unix milliseconds. Later messages are not among them.
+	At uint64 `json:"at"`
+	// GaveUp is true unless the device has got back all that the members which it knew had.
+	GaveUp bool `json:"gave_up,omitempty"`
+}
+
+// Add returns a list of extensions that also has the notice.
+func Add(list wire.Extensions, n Notice) wire.Extensions {
+	if n.At == 0 {
+		return list.With(extension, n.Device[:])
+	}
+	return list.With(extension, n.Append(nil))
+}
+
+// Append encodes the whole notice.
+func (n Notice) Append(b []byte) []byte {
+	if b = binary.AppendUvarint(append(b, n.Device[:]...), n.At); n.GaveUp {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Read reads what Append wrote. A reader that ends after the mark leaves the rest zero.
+func Read(r *wire.Reader) (n Notice) {
+	r.Fill(n.Device[:])
+	n.At, n.GaveUp = r.Uvarint(), r.Byte() != 0
+	return n
+}
+
+// Of returns a message's notice, if it has one. An erased message says nothing.
+func Of(m *wire.Message) (Notice, bool) {
 	if len(m.Extensions) == 0 {
-		return wire.FolderMark{}, false
+		return Notice{}, false
 	}
 	for kind, value := range m.Extensions.All() {
 		if kind == extension && len(value) >= len(wire.FolderMark{}) {
-			return wire.FolderMark(value), true
+			in := wire.NewReader(value)
+			return Read(&in), true
 		}
 	}
-	return wire.FolderMark{}, false
+	return Notice{}, false
 }

@@ -71,6 +71,7 @@ func (c *Channel) lastWritten() folder.Written {
 
 // noteSent takes a new message. Until its first comparison, the member cannot know whether it is an older copy.
 func (c *Channel) noteSent(b *wire.Bundle) {
+	c.dropListed()
 	c.recovery.Wrote(folder.Written{Height: b.ID.Height, Date: b.Messages[0].Date})
 	if c.early.Wrote(b.ID); !c.syncer.Finished(1) && c.early.Len() < defaultOutboxLimit {
 		c.early.Add(b)
@@ -101,7 +102,7 @@ func (c *Channel) prepareReturns(b *wire.Bundle) error {
 		if !(*recoverer)(c).HasReturned(m) {
 			continue
 		}
-		if !c.store.Has(m.ID) && c.recovery.Returned(m) {
+		if !c.store.Has(m.ID) && c.recovery.Returned(m, c.store.Overtaken(b, m)) {
 			c.emit(Event{Kind: StatusChanged})
 		}
 		if !c.returns.MayBeForgotten(m) {

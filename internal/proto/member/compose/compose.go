@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/blocked"
 	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/holdings"
@@ -15,8 +16,12 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// burstPause is the longest pause within a burst of dated messages.
-const burstPause = time.Minute
+const (
+	// burstPause is the longest pause within a burst of dated messages.
+	burstPause = time.Minute
+	// noticeTime is for how long a device repeats that it has resumed, for the readers that start later or get that message erased.
+	noticeTime = 30 * 24 * time.Hour
+)
 
 // Config is what a Composer works with.
 type Config struct {
@@ -47,9 +52,8 @@ func New(config Config) *Composer { return &Composer{Config: config} }
 // The folder may be an older copy that repeats its heights, and readers that have forgotten those then know the message
 // for new by its date. One that follows a live stream needs none, unless its device has had a loss: readers would take it for a forgotten one.
 func (c *Composer) Save(d wire.Draft, live bool) (*wire.Bundle, error) {
-	resumedAt := c.Store.ResumedAt(c.Settings.FirstMarkOfDevice())
-	if !live || c.Settings.Resuming || c.Settings.Written.Date != 0 || resumedAt != 0 {
-		d.Date = c.nextDate(resumedAt)
+	if !live || c.Settings.Resuming || c.Settings.Written.Date != 0 {
+		d.Date = c.nextDate()
 	}
 	copy(d.Nonce[:], c.Settings.Mark[:])
 	b := d.Sign(c.Channel, c.Author)
@@ -61,22 +65,22 @@ func (c *Composer) Save(d wire.Draft, live bool) (*wire.Bundle, error) {
 	return b, nil
 }
 
-// Extend adds to a new message's extensions that it is the first since a loss, if it is.
+// Extend adds to a new message's extensions that it follows a loss, if it does, and which blocked messages the app has been shown.
 func (c *Composer) Extend(list wire.Extensions) wire.Extensions {
-	if c.Settings.Resuming {
-		return resume.Add(list, c.Settings.FirstMarkOfDevice())
+	list = blocked.Add(list, c.Settings.Listed)
+	sinceResumed := c.Wall().Sub(time.UnixMilli(int64(c.Settings.Written.Date)))
+	if c.Settings.Resuming || c.Settings.Written.Date != 0 && sinceResumed.Abs() < noticeTime {
+		return resume.Add(list, resume.Notice{Device: c.Settings.FirstMarkOfDevice(), Restore: c.Settings.Restore})
 	}
 	return list
 }
 
 // nextDate gives the messages of one burst consecutive dates, so that a reader can remember exactly which it has had.
-// None is before a message by which this device has resumed, whatever the clock says, since readers would mark it late.
-func (c *Composer) nextDate(resumedAt uint64) uint64 {
+func (c *Composer) nextDate() uint64 {
 	wall := c.Wall().UnixMilli()
 	if c.lastDate++; wall < c.datedAt || wall-c.datedAt > burstPause.Milliseconds() {
 		c.lastDate = max(c.lastDate, wall)
 	}
-	c.lastDate = max(c.lastDate, int64(resumedAt)+1)
 	c.datedAt = wall
 	return uint64(c.lastDate)
 }

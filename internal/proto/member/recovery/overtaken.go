@@ -22,10 +22,10 @@ func (m *Machine) Wrote(w folder.Written) {
 }
 
 // Returned takes a message under the member's key that enters its log for the first time, and that it does not remember
-// saving. It reports whether a message that was written since has overtaken it.
-func (m *Machine) Returned(message *wire.Message) bool {
+// saving. It reports whether a message that was written since has overtaken it. Marked says that the log has found so.
+func (m *Machine) Returned(message *wire.Message, marked bool) bool {
 	s, id := m.stored, message.ID
-	if !s.Written.MayFollow(message) || slices.Contains(s.Overtaken, id) || slices.Contains(s.Follows, id) {
+	if !marked && !s.Written.MayFollow(message) || slices.Contains(s.Overtaken, id) || slices.Contains(s.Follows, id) {
 		return false
 	}
 	s.Overtaken = append(slices.Clone(s.Overtaken[max(0, len(s.Overtaken)+1-maxOvertaken):]), id)

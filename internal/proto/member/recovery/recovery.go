@@ -16,6 +16,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/folder"
+	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/proto/member/reconcile"
@@ -116,6 +117,9 @@ func (m *Machine) running() bool { return m.stored.Recovery.Running() }
 // begin starts a recovery, or adds a further loss to the one that is running.
 func (m *Machine) begin(now mono.Time, cause folder.Cause, knowsLast bool, awaited ...wire.ID) {
 	r := &m.stored.Recovery
+	if !r.Running() || m.stored.Restored {
+		m.stored.Restore = resume.Restore{}
+	}
 	switch r.Cause {
 	case "":
 		*r = folder.Recovery{Cause: cause, KnowsLast: true}
@@ -191,6 +195,9 @@ func (m *Machine) end() {
 	s := m.stored
 	forgone := slices.DeleteFunc(slices.Clone(s.Recovery.Awaited), m.member.Has) // what is back can be lost again
 	s.Recovery, s.Dropped, s.Holders, s.Resuming = folder.Recovery{Awaited: forgone}, false, nil, true
+	if m.member.IsCrowd() { // nearly all are strangers, whose live messages would be marked
+		s.Restore.At = 0
+	}
 	m.member.Store()
 	m.member.Seek(0)
 	m.member.Ended()
@@ -200,6 +207,8 @@ func (m *Machine) end() {
 // goes on until that is given up on disk.
 func (m *Machine) GiveUp() {
 	m.adoptFiles()
+	linked, absent := m.Unanswered()
+	m.stored.Restore.GaveUp = m.stored.Restore.GaveUp || len(linked)+len(absent) > 0
 	m.keepFollowing(func(id wire.ID) bool { return m.member.Has(id) || m.member.Followed(id) })
 	if m.running() && len(m.member.Missing()) == 0 {
 		m.end()

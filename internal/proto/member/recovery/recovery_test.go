@@ -194,7 +194,7 @@ func TestPlainCopyHoldsBackKeysUntilItHasAllInReach(t *testing.T) {
 
 func TestMessageIsOvertakenIfItIsLowerOrEarlierThanTheFirstNewOne(t *testing.T) {
 	a := restored(t)
-	returns := func(height, date uint64) bool { return a.Returned(&wire.Message{ID: at(height), Date: date}) }
+	returns := func(height, date uint64) bool { return a.Returned(&wire.Message{ID: at(height), Date: date}, false) }
 	a.GiveUp()
 	if returns(3, 500) {
 		t.Error("nothing has been written yet")
