@@ -53,7 +53,18 @@ func Leave(fsys disk.FS, id wire.ChannelID, former Former) (kept bool, err error
 	return false, err
 }
 
+// markLeft may need room for the mark's name. On a full disk it first deletes the files that a channel can do without, which frees their blocks and their names.
 func markLeft(fsys disk.FS, id wire.ChannelID) error {
+	if err := renameSettings(fsys, id); !errors.Is(err, disk.ErrFull) {
+		return err
+	}
+	if err := removeInTurn(fsys, id, parkedExt, neighboursExt, secondHeadsExt); err != nil {
+		return err
+	}
+	return renameSettings(fsys, id)
+}
+
+func renameSettings(fsys disk.FS, id wire.ChannelID) error {
 	err := fsys.Rename(channelFile(id, settingsExt), channelFile(id, leavingExt))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fsys.Rename(channelFile(id, spareExt), channelFile(id, leavingExt))
