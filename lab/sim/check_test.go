@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/plan"
@@ -25,7 +26,7 @@ func (p *person) checkMark(e store.Entry) {
 }
 
 // hasOvertaker reports whether the app has read a later message whose author did not know of m: under m's key, or from a phone that was restored since m.
-// A snapshot with a slow clock looks the same to a reader, with the two in each other's roles.
+// A copy that has not resumed looks the same to a reader, if the two of them did not know of each other.
 func (p *person) hasOvertaker(m *wire.Message) bool {
 	earlier := p.story.said[m.ID]
 	return earlier != nil && slices.ContainsFunc(p.log, func(id wire.ID) bool {
@@ -33,7 +34,8 @@ func (p *person) hasOvertaker(m *wire.Message) bool {
 		if u == nil || slices.Contains(u.after, m.ID) {
 			return false
 		}
-		looksLater := u.key == m.Author && u.sentAt.Add(u.skew) > earlier.sentAt.Add(earlier.skew) && !slices.Contains(earlier.after, id)
+		_, resumes := resume.Of(m)
+		looksLater := u.key == m.Author && u.author.restoredAt+earlier.author.restoredAt != 0 && !resumes && !slices.Contains(earlier.after, id)
 		return looksLater || (u.key == m.Author || u.author.restoredAt >= earlier.sentAt) && u.sentAt >= earlier.sentAt
 	})
 }
