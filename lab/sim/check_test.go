@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"kestrel.example/skein/internal/format/resume"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
 	"kestrel.example/skein/lab/plan"
@@ -26,7 +25,7 @@ func (p *person) checkMark(e store.Entry) {
 }
 
 // hasOvertaker reports whether the app has read a later message whose author did not know of m: under m's key, or from a phone that was restored since m.
-// A copy that has not resumed looks the same to a reader, if the two of them did not know of each other.
+// Another copy of the same folder looks the same to a reader, if the two of them did not know of each other.
 func (p *person) hasOvertaker(m *wire.Message) bool {
 	earlier := p.story.said[m.ID]
 	return earlier != nil && slices.ContainsFunc(p.log, func(id wire.ID) bool {
@@ -34,8 +33,7 @@ func (p *person) hasOvertaker(m *wire.Message) bool {
 		if u == nil || slices.Contains(u.after, m.ID) {
 			return false
 		}
-		_, resumes := resume.Of(m)
-		looksLater := u.key == m.Author && u.author.restoredAt+earlier.author.restoredAt != 0 && !resumes && !slices.Contains(earlier.after, id)
+		looksLater := u.key == m.Author && u.author.restoredAt+earlier.author.restoredAt != 0 && !slices.Contains(earlier.after, id)
 		return looksLater || (u.key == m.Author || u.author.restoredAt >= earlier.sentAt) && u.sentAt >= earlier.sentAt
 	})
 }

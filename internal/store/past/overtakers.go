@@ -96,17 +96,12 @@ func (e chainEnd) mayBeForgotten(m *wire.Message, r resume.Restore) bool {
 	return r.At != 0 && (r.GaveUp || e.inOrder == 0) && (m.Date == 0 && e.endsLate() || m.Date != 0 && m.Date < r.At)
 }
 
-// mayForkAt reports whether m may be on an older branch of the chain. Dates tell the branches apart, unless the device
-// has resumed in this chain: that says which is the newer, and from then on the device dates all that it writes.
+// mayForkAt reports whether m may be on an older branch of the chain. A device that has resumed dates all that it writes.
 func (e chainEnd) mayForkAt(m *wire.Message, hasResumed bool) bool {
-	forks := m.ID.Height <= e.dated.Height || e.endsLate()
-	switch {
-	case e.date == 0:
-		return false
-	case m.Date == 0:
-		return forks || hasResumed
+	if m.Date != 0 || e.date == 0 {
+		return m.Date < e.date
 	}
-	return m.Date < e.date || forks && hasResumed
+	return hasResumed || m.ID.Height <= e.dated.Height || e.endsLate()
 }
 
 // HasOvertaken reports whether id is known to have overtaken m, or a later message of its chain.
