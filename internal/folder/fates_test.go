@@ -35,7 +35,7 @@ var fates = map[string]string{
 	"Fleet.Attached": "L", "Fleet.Thin": "L", "Fleet.Tries": "L", "Format1Heads": "L", "Format": "L", "Held": "L",
 	"JoinedAt": "L", "JoinedUptime": "L", "Joining": "L", "KeptKeys": "L", "OwedRecords": "L",
 	"Offered": "L", "Ousted": "L", "Previewed": "L", "Pushed": "L", "Reading": "L", "Returns": "L", "Spared": "L", "Superseded": "L",
-	"Backfill": "L", "CitesChecked": "L", "Confirmed": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
+	"Backfill": "L", "CitesChecked": "L", "Unchecked": "L", "Confirmed": "L", "Sent": "L", "SideHeads": "L", "Start": "L", "Waits": "L",
 	// These are one device's pushes.
 	"Fleet.Pending": "LD", "Fleet.Subscription": "LD", "Fleet.Told": "LD",
 	// These are one fleet's word.
