@@ -39,6 +39,7 @@ import (
 //	part       some bytes of a long bundle             how many of them it has
 //	withheld   IDs                                     those that it holds, and may not serve for now
 //	ban        nothing                                 if it refuses the client: the records that say why
+//	called     a key                                   whether it has called since an outage of the whole fleet
 //	guide      nothing, or 1 from a newcomer           the channel's Guide, if it has one
 //	ephemeral  the frame of an ephemeral message       nothing
 

@@ -104,6 +104,7 @@ type Handler struct {
 
 	referring
 	previewHandler
+	Callers Callers
 }
 
 type waiter struct {
@@ -169,7 +170,12 @@ func (d *Handler) serve(now mono.Time, k kind, shown proof, request session.Requ
 	if _, refusal := d.backend.Standing(request.From()); refusal != 0 {
 		return d.explainBan(k, request.From(), refusal, r)
 	}
+	d.Callers.Note(request.From())
 	switch k {
+	case kindCalled:
+		if fields := d.Callers.Answer(r); r.Err() == nil {
+			d.answer(request, fields)
+		}
 	case kindLook:
 		answer, end := abridge(d.look(now, r), d.backend.Heads()), readLookEnd(request.From(), r)
 		d.answer(request, answer.fieldsFor(readHint(r)))
