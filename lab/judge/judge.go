@@ -49,6 +49,8 @@ type Options struct {
 	Asleep func(phone int, at mono.Time) bool `json:"-"`
 	// Outcast, unless nil, reports whether a ban or a revocation may keep a phone from a channel at a time.
 	Outcast func(channel, phone int, at mono.Time) bool `json:"-"`
+	// Groupings are those by which [Examiner.Split] is to split the waits.
+	Groupings []Grouping `json:"-"`
 }
 
 // Logs returns a node's whole log. It is called from many goroutines, and once for each round.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/skein/lab/report"
 	"kestrel.example/skein/lab/scenario"
 	"kestrel.example/skein/lab/swarm/rawudp"
 )
@@ -58,6 +59,38 @@ func examineAll(t *testing.T, all []Slice, d *Dossier) (sheets []*Sheet) {
 	return sheets
 }
 
+// checkSplit wants each live pair counted once in each way of splitting. The run has one phone on each machine.
+func checkSplit(t *testing.T, r *report.Report) {
+	t.Helper()
+	split := r.Extra["wait_split"].(WaitSplit)
+	var written, read, between uint64
+	for _, m := range split.Machines {
+		written, read = written+m.AsAuthor.Count, read+m.AsReader.Count
+		if m.AsAuthor.Count+m.AsReader.Count > uint64(r.Sent)*uint64(len(split.Machines)-1) || m.AsReader.Count > uint64(r.Sent) {
+			t.Errorf("one machine has %+v, of %d messages", m, r.Sent)
+		}
+	}
+	for _, band := range split.Bands {
+		for _, waits := range band.ToBand {
+			between += waits.Count
+		}
+	}
+	if live := r.Channels[0].WaitMS.Count; live == 0 || written != live || read != live || between != live {
+		t.Errorf("of %d live pairs, the split has %d by author, %d by reader and %d by band", live, written, read, between)
+	}
+}
+
+func TestBandsFollowTheStolenTime(t *testing.T) {
+	t.Parallel()
+	notes := make([]Notes, 10)
+	for i := range notes {
+		notes[i] = Notes{Scenario: new(scenario.Scenario), Machine: i, Machines: len(notes), Load: Load{Stolen: int64(10 - i), Total: 100}}
+	}
+	if got, want := bandsOf(notes), []int{2, 1, 1, 1, 1, 0, 0, 0, 0, 0}; !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestConferringGivesTheSameReportAsSheetsDo(t *testing.T) {
 	t.Parallel()
 	s, all := small(t, "2s"), loopbackSlices(t, 1, branching+3) // a tree of three levels
@@ -88,6 +121,7 @@ func TestConferringGivesTheSameReportAsSheetsDo(t *testing.T) {
 	if got, err := dossiers[0].Report(); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v and %v, want %+v", got, err, want)
 	}
+	checkSplit(t, want)
 
 	all[10].Records = t.TempDir()
 	errs := onEach(all, func(slice Slice) error {

@@ -190,7 +190,7 @@ func (d *Dossier) judge() (*judge.Examiner, *plan.Plan, error) {
 	slices.SortStableFunc(hits, func(a, b plan.Hit) int { return cmp.Compare(a.From(), b.From()) })
 	options := judge.Options{Mode: "real", Slack: slackAlone}
 	if len(d.Notes) > 1 {
-		options.Slack = slackApart
+		options.Slack, options.Groupings = slackApart, groupingsOf(d.Notes)
 	}
 	j := judge.New(p, plan.NewHistory(p.Nodes(), hits), options)
 	for _, merged := range d.Findings {
@@ -217,6 +217,9 @@ func (d *Dossier) Report() (*report.Report, error) {
 	}
 	r := j.Report()
 	r.Extra = map[string]any{"machines": machinesOf(d.Notes), "phases": phasesOf(d.Notes)}
+	if len(d.Notes) > 1 {
+		r.Extra["wait_split"] = splitOf(j, d.Notes)
+	}
 	if why := d.Notes[0].Unsettled; why != "" {
 		r.Extra["unsettled"] = why
 	}

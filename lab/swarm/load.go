@@ -14,8 +14,8 @@ import (
 // Load is how hard a machine worked during the sending period, on anything.
 type Load struct {
 	Cores int
-	// Busy and Total are in the kernel's ticks, over all cores.
-	Busy, Total int64
+	// Busy, Stolen and Total are in the kernel's ticks, over all cores. Stolen is a part of Busy.
+	Busy, Stolen, Total int64
 	// SocketDrops counts packets that found a socket's buffer full, those to killed phones too.
 	SocketDrops int64
 	// Late sums how long the Packets that had arrived waited for their nodes to take them.
@@ -26,7 +26,7 @@ type Load struct {
 // readLoad returns the machine's counters since it booted.
 func readLoad(use CoreUse) Load {
 	var skip int64
-	l := Load{Cores: runtime.NumCPU(), Busy: use.total() - use.Idle - use.DiskWait, Total: use.total()}
+	l := Load{Cores: runtime.NumCPU(), Busy: use.total() - use.Idle - use.DiskWait, Stolen: use.Stolen, Total: use.total()}
 	scanProc("net/snmp", "Udp: ", &skip, &skip, &skip, &skip, &l.SocketDrops)
 	return l
 }
@@ -55,9 +55,15 @@ func (u CoreUse) plus(times int64, v CoreUse) CoreUse {
 func (l *Load) addChange(from, to Load) {
 	l.Cores = to.Cores
 	l.Busy += to.Busy - from.Busy
+	l.Stolen += to.Stolen - from.Stolen
 	l.Total += to.Total - from.Total
 	l.SocketDrops += to.SocketDrops - from.SocketDrops
 }
+
+func (l Load) stolenPercent() float64 { return 100 * float64(l.Stolen) / float64(max(1, l.Total)) }
+
+// lateMS is the mean time that a packet waited for its node.
+func (l Load) lateMS() float64 { return 1000 * l.Late.Seconds() / float64(max(1, l.Packets)) }
 
 // peakMemory returns the most bytes that a running process has had resident. The figure that wait
 // returns will not do: it starts from the parent's.
@@ -106,7 +112,7 @@ func machinesOf(notes []Notes) Machines {
 	m := Machines{
 		Count:        len(notes),
 		CPUPercent:   spreadOf(notes, func(l Load) float64 { return 100 * float64(l.Busy) / float64(max(1, l.Total)) }),
-		PacketLateMS: spreadOf(notes, func(l Load) float64 { return 1000 * l.Late.Seconds() / float64(max(1, l.Packets)) }),
+		PacketLateMS: spreadOf(notes, Load.lateMS),
 		SocketDrops:  spreadOf(notes, func(l Load) float64 { return float64(l.SocketDrops) }),
 	}
 	for _, n := range notes {
