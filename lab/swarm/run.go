@@ -59,7 +59,7 @@ func RunSlice(ctx context.Context, c Config) error {
 	return supervise(ctx, c)
 }
 
-// filesPerNode is about how many files an awake node keeps open, with its socket and its record.
+// filesPerNode is about how many files an awake node keeps open: eight, one for each channel, and two for each that it has written to.
 const filesPerNode = 11
 
 // checkOpenFiles fails if the process could not have so many nodes awake at once. Most phones may sleep until the last

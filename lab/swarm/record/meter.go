@@ -1,8 +1,6 @@
 package record
 
 import (
-	"errors"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -37,12 +35,8 @@ type Meter struct {
 
 // OpenMeter opens the meter at path, which counts from origin to end.
 func OpenMeter(path string, origin, end mono.Time) (*Meter, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	seconds, err := mapped[Second](f, 0, int((end-origin)/perSecond)+1)
-	return &Meter{seconds: seconds, origin: origin}, errors.Join(err, f.Close())
+	seconds, err := mapped[Second](path, 0, int((end-origin)/perSecond)+1)
+	return &Meter{seconds: seconds, origin: origin}, err
 }
 
 // At returns the counts of the second that holds a time.

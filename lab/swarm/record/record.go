@@ -73,8 +73,13 @@ const eventSize = int64(unsafe.Sizeof(Event{}))
 // window is how many events are mapped at a time. They fill whole pages, as eventSize is a multiple of 4.
 var window = int64(os.Getpagesize() / 4)
 
-// mapped maps count values of T from f, at offset, growing the file as needed.
-func mapped[T any](f *os.File, offset int64, count int) ([]T, error) {
+// mapped maps count values of T from the file at path, at offset. It makes and grows the file as needed.
+func mapped[T any](path string, offset int64, count int) (_ []T, err error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
 	var zero T
 	size := count * int(unsafe.Sizeof(zero))
 	info, err := f.Stat()
@@ -98,10 +103,11 @@ func bytesOf[T any](values []T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(&values[0])), len(values)*int(unsafe.Sizeof(values[0])))
 }
 
-// Log is the writing end of an app's record. It is safe for concurrent use.
+// Log is the writing end of an app's record. It is safe for concurrent use. It keeps no file open, since thousands of phones
+// may share a process.
 type Log struct {
 	mu     sync.Mutex
-	file   *os.File
+	path   string
 	events []Event // the mapped window, or nil
 	count  int64
 	err    error
@@ -109,15 +115,11 @@ type Log struct {
 
 // Append opens the record at path, of which at least known events are written, and stands at its end.
 func Append(path string, known int64) (*Log, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	count, err := Read(path, known, func(Event) {})
 	if err != nil {
 		return nil, err
 	}
-	count, err := Read(path, known, func(Event) {})
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return &Log{file: f, count: count}, nil
+	return &Log{path: path, count: count}, nil
 }
 
 // Add appends e. An event and the position in it are kept together or not at all, because the kind
@@ -126,7 +128,7 @@ func (l *Log) Add(e Event) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err == nil && l.events == nil {
-		l.events, l.err = mapped[Event](l.file, l.count/window*window*eventSize, int(window))
+		l.events, l.err = mapped[Event](l.path, l.count/window*window*eventSize, int(window))
 	}
 	if l.err != nil {
 		return l.err
@@ -153,7 +155,7 @@ func (l *Log) unmap() error {
 func (l *Log) Close() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	err := errors.Join(l.unmap(), l.file.Close())
+	err := l.unmap()
 	l.err = os.ErrClosed
 	return err
 }

@@ -1,8 +1,6 @@
 package record
 
 import (
-	"errors"
-	"os"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -16,12 +14,8 @@ type Waste struct{ counts []BundleBytes }
 
 // OpenWaste opens the counts at path, for a phone with so many channels.
 func OpenWaste(path string, channels int) (*Waste, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	counts, err := mapped[BundleBytes](f, 0, 1+channels)
-	return &Waste{counts}, errors.Join(err, f.Close())
+	counts, err := mapped[BundleBytes](path, 0, 1+channels)
+	return &Waste{counts}, err
 }
 
 // Channel returns the counts of the phone's nth channel.
