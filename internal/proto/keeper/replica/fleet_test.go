@@ -50,6 +50,8 @@ type keeper struct {
 	disk
 	released []wire.ChannelID
 	saveErr  error
+	// source is the address that its calls come from, if that is known.
+	source netip.AddrPort
 }
 
 type disk struct {
@@ -131,7 +133,7 @@ func (k *keeper) later(other *keeper, do func()) {
 func (k *keeper) Call(to fleet.Keeper, request []byte, done func(mono.Time, []byte)) func() {
 	cancelled, other := false, k.w.keepers[to.Key[0]-1]
 	k.later(other, func() {
-		answer := other.seats.Serve(k.w.now, k.Key, request)
+		answer := other.seats.ServeFrom(k.w.now, fleet.Keeper{Key: k.Key, Addr: k.source}, request)
 		k.later(k, func() {
 			if !cancelled {
 				done(k.w.now, answer)

@@ -89,7 +89,7 @@ func readPoll(r *wire.Reader) poll {
 type report struct {
 	list  uint64
 	newer []byte
-	// rumours has one for each keeper of the list.
+	// rumours has one for each keeper of the list. A caller that may be a former run of its keeper gets only the sender's own.
 	rumours []rumour
 	standing
 	cursor  uint64

@@ -140,8 +140,9 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 		p.pollAnew(now)
 	}
 	// A machine that the key has moved away from may run again. Only the run that answers at the listed address counts.
+	// This keeper's own calls may come from an unlisted address too, so the caller can learn its generation only from an answer.
 	if from.Addr.IsValid() && from.Addr != p.Addr && q.generation.after(p.generation) {
-		return report{list: r.list}
+		return report{list: r.list, rumours: []rumour{{generation: s.self.generation}}}
 	}
 	// One that calls and cannot be called would tell a sibling that restarts nothing. So it stays fenced until it answers.
 	if s.polledAt = now; !p.overdue {
@@ -204,7 +205,10 @@ func (s *Seats) takeReport(now, sentAt mono.Time, p *peer, r report) {
 		return
 	}
 	s.noteGaps(now)
-	if s.confirmedAt = now; len(r.rumours) != len(s.peers) { // this keeper is not on the list
+	if s.confirmedAt = now; len(r.rumours) != len(s.peers) { // this keeper is not on the list, or not yet known to answer at its address
+		if len(r.rumours) == 1 {
+			s.hear(now, p, r.rumours[0].generation)
+		}
 		p.ready = r.ready
 		s.release()
 		return
