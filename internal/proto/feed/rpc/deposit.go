@@ -137,7 +137,7 @@ func (v *Client) tickDeposit(now mono.Time) {
 		if d == nil && !surplus && (v.awaitsUplink(now, messages) || !v.takeTurn(now, toSend)) {
 			return
 		}
-		if d == nil || messages[0].ID != d.messages[0].ID || surplus != d.surplus {
+		if d == nil || messages[0].ID != d.messages[0].ID && !v.precedes(now, d, messages[0]) || surplus != d.surplus {
 			v.stopDepositing()
 			v.deposit = &deposit{poll: poll{since: now}, messages: messages, spreading: spreading, surplus: surplus}
 			v.keepToLimit(now, v.deposit)
@@ -145,6 +145,17 @@ func (v *Client) tickDeposit(now mono.Time) {
 	}
 	v.pursue(now, v.deposit)
 	v.sendAhead(now, v.deposit)
+}
+
+// precedes reports whether a deposit had better go on than make way for the member's next message. That follows it, and so
+// would wait for the same, but from the start. It need not if keepers have settled this one, or are on another branch.
+func (v *Client) precedes(now mono.Time, d *deposit, next *wire.Bundle) bool {
+	given := 0
+	for seat := range d.shares {
+		given += int(flag(d.given(seat)))
+	}
+	later := d.last().Publisher == v.Self && next.Publisher == v.Self && next.ID.Height > d.messages[0].ID.Height
+	return later && !d.surplus && given < fleet.Quorum && now.Sub(d.since) < longestQueue
 }
 
 // keepToLimit delays a new deposit while the member is over its limit. A keeper would drop the page after its upload.

@@ -76,6 +76,8 @@ type node struct {
 
 	// hands is true for a keeper whose carrier never publishes what it is handed.
 	hands bool
+	// slow, if set, gets the storing of each deposit, to do when it likes.
+	slow func(store func())
 	// bars is true for one that serves nobody.
 	bars      bool
 	handler   *Handler
@@ -88,6 +90,7 @@ type node struct {
 	drops  bool
 	client *Client
 	unkept []*wire.Bundle
+	kept   int
 	logged int64
 	spare  Spare
 	thin   folder.Thin
@@ -405,7 +408,12 @@ func (n *node) TakeDeposit(from wire.Key, raws [][]byte, patient bool, done func
 		done(n.w.now, true)
 		return
 	}
-	n.Take(from, raws, func(now mono.Time) { done(now, false) })
+	store := func() { n.Take(from, raws, func(now mono.Time) { done(now, false) }) }
+	if n.slow != nil {
+		n.slow(store)
+		return
+	}
+	store()
 }
 
 func (n *node) TakeGenuine(from wire.Key, messages []*wire.Bundle) (handed bool) {
@@ -428,7 +436,7 @@ func (n *node) Kept(message *wire.Bundle, _ uint64) {
 	if holders := slices.DeleteFunc(slices.Clone(n.w.keepers), func(k *node) bool { return !k.Has(message.ID) }); len(holders) < fleet.Quorum {
 		n.w.Errorf("%v is called kept with %d holders", message.ID, len(holders))
 	}
-	n.unkept = n.unkept[slices.Index(n.unkept, message)+1:]
+	n.unkept, n.kept = n.unkept[slices.Index(n.unkept, message)+1:], n.kept+1
 }
 
 type reception struct{ n *node }

@@ -1,0 +1,10 @@
+# An author that went on writing got no receipts from slow keepers
+
+- **Found by** a tester, which was a model. It is in the seventh release too.
+- **How it showed.** Each sync took 4 s at two of three keepers. Of 40 messages, one a second, 1 to 4 were called kept while the author wrote, although the keepers had stored over 30.
+- **Cause.** A deposit that has waited 3 s makes way if another message now comes first. Neighbours confirmed each message, so the first one kept changing, and each deposit was dropped before its receipts came.
+- **Fix.** A deposit goes on if the next message is a later one of the same author. That follows it, and so cannot be kept sooner. It still makes way once two keepers have settled it, or after three minutes.
+- **What failed.** We first kept a deposit while its calls were out, and then while no keeper named a gap. Keepers answer every 2 s and fall silent now and then, so the case still failed in about a third of the runs.
+- **Test.** `TestAnAuthorThatGoesOnWritingGetsReceiptsFromSlowKeepers` fails without the fix.
+- **What is left.** The case `keepers/messages_are_kept_on_two_slow_disks` still fails in about half of its runs. A probe showed both keepers holding the message unsynced for over 15 s, with no commit ending.
+  So some commits take many syncs in a row. We did not find out which files those are for.
