@@ -21,6 +21,8 @@ const (
 	KindHandOn
 	// KindMirror is package mirror's: an invitation to mirror a channel, or a mirror's report.
 	KindMirror
+	// KindAges is package keeper's: some messages, of which a sibling says whether they have expired.
+	KindAges
 )
 
 // poll asks a keeper what is new. Like a report, it may be followed by later fields.
@@ -130,6 +132,8 @@ type standing struct {
 	unused bool
 	// unopened holds the shards in which it is not whole only because it has yet to open a channel.
 	unopened shardSet
+	// catchingUp holds the shards of which Seats.catchesUp is true.
+	catchingUp shardSet
 }
 
 type entry struct {
@@ -173,8 +177,8 @@ func (r report) append() []byte {
 	for _, p := range r.parcels {
 		b = appendSized(b, p.cut)
 	}
-	if r.unopened != 0 {
-		b = binary.BigEndian.AppendUint64(b, uint64(r.unopened))
+	if r.unopened|r.catchingUp != 0 {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(r.unopened)), uint64(r.catchingUp))
 	}
 	return b
 }
@@ -216,7 +220,7 @@ func parseReport(data []byte) (_ report, ok bool) {
 		}
 	}
 	if r.Len() > 0 {
-		got.unopened = shardSet(r.Uint64())
+		got.unopened, got.catchingUp = shardSet(r.Uint64()), shardSet(r.Uint64())
 	}
 	return got, r.Err() == nil
 }

@@ -162,6 +162,7 @@ func (s *Seats) answerPoll(now mono.Time, from fleet.Keeper, q poll) report {
 	lagging, unopened := s.lagging(), s.unopenedShards()
 	r.whole, r.unopened, r.unused = s.where(s.whole)&^unopened, s.where(s.whole)&unopened, s.record.Unused
 	r.abreast = s.where(func(i fleet.Shard, sh *shard) bool { return sh.abreast && !lagging.has(i) || s.attested(i, sh) }) &^ unopened
+	r.catchingUp = s.where(func(_ fleet.Shard, sh *shard) bool { return s.catchesUp(now, sh) })
 	r.covers = s.where(func(_ fleet.Shard, sh *shard) bool { return sh.cover.holds(sh) && sh.cover.absent != p })
 	r.cursor, r.ended = s.feed.serial, true
 	size := 0

@@ -51,7 +51,14 @@ func (s *Seats) heardLately(now mono.Time, i fleet.Shard, asOf [fleet.Seats - 1]
 	return both, one
 }
 
-// wasWhole reports whether a sibling's folder was whole in a shard at the time of one of its reports, and in all since.
+// catchesUp reports whether this run has yet to copy from siblings that answer. Its folder may be an old copy, so a sibling that
+// cannot hear the third must wait for that. If the third is silent to both, nobody can tell, and the two go on.
+func (s *Seats) catchesUp(now mono.Time, sh *shard) bool {
+	quiet := func(p *peer) bool { return now.Sub(p.heardAt) > quietAfter }
+	return sh.stage < ready && !sh.abreast && !sh.stuck() && !slices.ContainsFunc(sh.siblings[:], quiet)
+}
+
+// wasWhole reports whether a sibling's folder was whole in a shard, and it was not catching up, at the time of one of its reports, and in all since.
 func (p *peer) wasWhole(i fleet.Shard, asOf mono.Time) bool { return asOf > p.partialAt[i] }
 
 // ListHolds reports whether a channel's other keepers have shown that the list is the newest, and one of them lately.
@@ -128,7 +135,7 @@ func (s *Seats) lagging() (set shardSet) {
 func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
 	p.readAt = sentAt
 	for i := range fleet.Shard(fleet.Shards) {
-		if !p.whole.has(i) {
+		if !p.whole.has(i) || p.catchingUp.has(i) {
 			p.partialAt[i] = sentAt
 		}
 		if sh := &s.shards[i]; p.shared.has(i) {
