@@ -66,6 +66,13 @@ func (s *Store) lastTrimmed(count int) (ids []wire.ID, err error) {
 	return ids, nil
 }
 
+// TrimmedBetween returns, in ascending order, the trimmed IDs that the store remembers from one height up to another.
+func (s *Store) TrimmedBetween(from, below uint64) ([]wire.ID, error) {
+	ids, err := s.lastTrimmed(math.MaxInt32)
+	ids = slices.DeleteFunc(ids, func(id wire.ID) bool { return id.Height < from || id.Height >= below })
+	return slices.Compact(slices.SortedFunc(slices.Values(ids), wire.ID.Compare)), err
+}
+
 // Floor returns the height under which the log is not whole.
 func (s *Store) Floor() uint64 { return max(s.past.Floor, s.skipMarkers.Floor, s.skipMarkers.Start) }
 

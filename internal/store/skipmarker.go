@@ -75,13 +75,16 @@ func (s *Store) CitesGap(id wire.ID) bool { return s.skipMarkers.Cited(id) }
 type Reason = past.Reason
 
 // The reasons for which an ID is given up. See [past.Reason].
-const Automatic, Declined, Unspread, SkippedAhead, Previewed = past.Automatic, past.Declined, past.Unspread, past.SkippedAhead, past.Previewed
+const (
+	Automatic, Declined, Unspread      = past.Automatic, past.Declined, past.Unspread
+	SkippedAhead, Previewed, Abandoned = past.SkippedAhead, past.Previewed, past.Abandoned
+)
 
 // Reason returns why id was given up.
 func (s *Store) Reason(id wire.ID) Reason { return s.skipMarkers.Reason(id) }
 
 // Unspread reports whether id was given up although no member seemed to have had it.
-func (s *Store) Unspread(id wire.ID) bool { return s.Reason(id) == Unspread }
+func (s *Store) Unspread(id wire.ID) bool { return s.Reason(id).Unspread() }
 
 // SkippedOver reports whether id was given up because the app skipped ahead.
 func (s *Store) SkippedOver(id wire.ID) bool { return s.Reason(id).OfSkip() }

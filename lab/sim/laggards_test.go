@@ -100,6 +100,39 @@ func TestAHoleThatAnEarlierReleaseLeftIsRefilled(t *testing.T) {
 	s.expect(dan.channel.Settings().CitesChecked, "the search is not repeated")
 }
 
+// This is the same folder, in which line 30 has since been trimmed.
+func TestAHoleThatAnEarlierReleaseLeftUnderATrimmedHeadIsRefilled(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{2, 100} { // lone messages, and packed ones
+		s := newStory(t, setting{})
+		people := s.gather(4)
+		ann, dan := people[0], people[3]
+		dan.retain(256<<10, 0)
+		bob, lines := pastAStream(s, people[:3], rate, 20*time.Second, dan)
+		dan.kill()
+		whole, wholeErr := folder.OnDisk(ann.disk, storyCodec, storySecret.Channel())
+		log, err := folder.OnDisk(dan.disk, storyCodec, storySecret.Channel())
+		s.expect(err == nil && wholeErr == nil, "the logs open: %v, %v", err, wholeErr)
+		head, _ := whole.Enclosing(lines[len(lines)/2])
+		err = errors.Join(log.Append(whole.Get(head)), log.Flush(), log.Close(), whole.Close())
+		s.expect(err == nil, "the line is stored: %v", err)
+		dan.restart()
+		dan.hears(time.Minute, bob.sayMany(12, 50_000, time.Second)...)
+		s.wait(time.Minute)
+		s.expect(!dan.channel.Holds(head), "the line is trimmed")
+		dan.retain(0, 0)
+		s.wait(time.Second)
+		settings := dan.channel.Settings()
+		dan.kill()
+		settings.CitesChecked = false
+		s.expect(folder.SaveSettings(dan.disk, settings) == nil, "the settings are stored")
+		dan.restart()
+		ann.restart()
+		dan.hears(10*time.Minute, lines...)
+		s.within(time.Minute, "nothing is left to read again", func() bool { return len(dan.channel.Settings().Unchecked) == 0 })
+	}
+}
+
 // A cut names only its latest 256 bursts, so Dan's does not name Eve's head.
 func TestALaggardBringsNoHistoryFromBeforeAJoin(t *testing.T) {
 	t.Parallel()

@@ -109,20 +109,22 @@ func ReadSearch(r *wire.Reader) Search {
 
 // Disclaimer is a member's word that it goes on without an ID, and will not supply it.
 //
-//	ID | unsure*2 + trimmed
+//	ID | gaveUp*4 + unsure*2 + trimmed
 type Disclaimer struct {
 	ID wire.ID
 	// Trimmed is true if that is history which members have had. Otherwise the member has skipped it, or its app has given it up.
 	Trimmed bool
 	// Unsure is true if it goes by the height alone. The word then holds only for an ancestor of what the member has delivered.
 	Unsure bool
+	// GaveUp is true if it has searched for the ID in vain, and has not just skipped it. An earlier release never says so.
+	GaveUp bool
 }
 
 // AppendDisclaimers appends a count, and then each.
 func AppendDisclaimers(b []byte, all []Disclaimer) []byte {
 	b = binary.AppendUvarint(b, uint64(len(all)))
 	for _, d := range all {
-		b = append(wire.AppendID(b, d.ID), byte(bit(d.Unsure)<<1|bit(d.Trimmed)))
+		b = append(wire.AppendID(b, d.ID), byte(bit(d.GaveUp)<<2|bit(d.Unsure)<<1|bit(d.Trimmed)))
 	}
 	return b
 }
@@ -131,7 +133,7 @@ func AppendDisclaimers(b []byte, all []Disclaimer) []byte {
 func ReadDisclaimers(r *wire.Reader, limit int) (all []Disclaimer) {
 	for range r.Count(min(limit, r.Len()/wire.HashSize)) {
 		id, bits := r.ID(), r.Byte()
-		all = append(all, Disclaimer{ID: id, Trimmed: bits&1 != 0, Unsure: bits&2 != 0})
+		all = append(all, Disclaimer{ID: id, Trimmed: bits&1 != 0, Unsure: bits&2 != 0, GaveUp: bits&4 != 0})
 	}
 	return all
 }

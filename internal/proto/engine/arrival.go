@@ -62,6 +62,7 @@ func (c *Channel) takes(a *fetch.Arrival) bool {
 	case c.damaged(b.ID):
 		c.mender.Mend(c.now(), b)
 	case c.holds(b.ID):
+		c.watermark.Reread(b, c.amend)
 		if c.graph.Awaits(b.ID) && c.store.Has(b.ID) {
 			c.planRecheck()
 		}

@@ -91,3 +91,16 @@ func TestSkippedMessagesStayOutWhenTheyArePackedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASkippedMessageStaysOutWhenALaggingKeeperNamesIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob, ids := w.sleeperWithBacklog()
+	ann.backlog()
+	bob.skip()
+	bob.TakeFromSibling(wire.Key{}, [][]byte{ann.Bundle(ids[3]).Raw})
+	bob.pause(false)
+	if w.run(time.Minute); bob.Holds(ids[3]) {
+		t.Error("the skipped message has come")
+	}
+}

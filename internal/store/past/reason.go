@@ -21,7 +21,12 @@ const (
 	SkippedAhead
 	// Previewed means that the ID lies in such a backlog, but the app has shown it in a preview, and so wants it in the log.
 	Previewed
+	// Abandoned is Unspread at a keeper, if a member has said that it gave the ID up after a search.
+	Abandoned
 )
+
+// Unspread reports whether r is one of the two reasons for a single message that may yet come.
+func (r Reason) Unspread() bool { return r == Unspread || r == Abandoned }
 
 // OfSkip reports whether r is one of the two reasons that a skip gives.
 func (r Reason) OfSkip() bool { return r == SkippedAhead || r == Previewed }
@@ -35,7 +40,7 @@ func (v *skipState) setReason(id wire.ID, reason Reason) {
 		v.AutomaticUnder = max(v.AutomaticUnder, id.Height+1)
 		return
 	}
-	if reason != Unspread {
+	if !reason.Unspread() {
 		v.DeclinedUnder = max(v.DeclinedUnder, id.Height+1)
 	}
 	if v.reasons == nil {

@@ -78,12 +78,13 @@ const (
 	// declined and unspread give the Reason of a gap. They precede the gap's own entry, so that an earlier release, which
 	// takes an unknown kind for givenUp, still ends up with the right kind.
 	declined skipKind = 0x85
-	// skippedAhead and previewed give further reasons.
+	// skippedAhead, previewed and abandoned give further reasons.
 	skippedAhead skipKind = 0x88
 	previewed    skipKind = 0x89
+	abandoned    skipKind = 0x8a
 )
 
-var reasonKinds = map[Reason]skipKind{Declined: declined, Unspread: unspread, SkippedAhead: skippedAhead, Previewed: previewed}
+var reasonKinds = map[Reason]skipKind{Declined: declined, Unspread: unspread, SkippedAhead: skippedAhead, Previewed: previewed, Abandoned: abandoned}
 
 // skipState is the sum of a member's skip markers.
 type skipState struct {
@@ -270,6 +271,8 @@ func ParseSkipState(data []byte, format2 bool) (skipState, bool) {
 			v.setReason(id, SkippedAhead)
 		case previewed:
 			v.setReason(id, Previewed)
+		case abandoned:
+			v.setReason(id, Abandoned)
 		case unfollowed:
 			v.LateUnder = max(v.LateUnder, id.Height+1)
 		case format1Late:

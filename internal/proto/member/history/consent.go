@@ -132,7 +132,10 @@ func (h *History) giveUp(now mono.Time, gaps []*gap, start bool) {
 		// A neighbour that has only given it up knows nothing of its ancestors. And an Automatic gap would bring declined history back.
 		single := g.unspread && !start || g.reason == store.Automatic && g.id.Height < h.member.DeclinedUnder()
 		if single {
-			w.Reason, g.past = store.Unspread, nil
+			g.past = nil
+		}
+		if single && !w.Reason.Unspread() {
+			w.Reason = store.Unspread
 		}
 		if g.past != nil {
 			w.Floor, w.LateUnder = above, min(above, g.past.LateUnder)

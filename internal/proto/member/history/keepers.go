@@ -7,7 +7,9 @@ import (
 	"kestrel.example/skein/internal/format/fleet"
 	"kestrel.example/skein/internal/format/frame"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/link"
 	"kestrel.example/skein/internal/net/mesh"
+	"kestrel.example/skein/internal/store"
 )
 
 // A keeper has no app to give a missing ID up, and never infers that one has. It passes the ID once a member or a sibling
@@ -30,15 +32,15 @@ type Fleet interface {
 
 // word is one member's disclaimer of an ID.
 type word struct {
-	by               wire.Key
-	trimmed, sibling bool
+	by                       wire.Key
+	trimmed, gaveUp, sibling bool
 }
 
 // Disclaimed takes the word of a keeper's client.
 func (h *History) Disclaimed(now mono.Time, by wire.Key, all []frame.Disclaimer) {
 	for _, d := range all {
 		if h.absent(d.ID) {
-			h.noteWord(d.ID, word{by: by, trimmed: d.Trimmed})
+			h.noteWord(d.ID, word{by: by, trimmed: d.Trimmed, gaveUp: d.GaveUp})
 			h.note(now, d.ID, &h.disclaimed, maxOpen)
 			h.reviewAt = min(h.reviewAt, now.Add(round))
 		}
@@ -52,7 +54,7 @@ func (h *History) noteWord(id wire.ID, w word) {
 		h.words = map[wire.ID][]word{}
 	}
 	if at := slices.IndexFunc(words, func(other word) bool { return other.by == w.by }); at >= 0 {
-		words[at].trimmed = words[at].trimmed && w.trimmed
+		words[at].trimmed, words[at].gaveUp = words[at].trimmed && w.trimmed, words[at].gaveUp || w.gaveUp
 	} else if len(words) < maxDisclaimers || w.sibling {
 		h.words[id] = append(words, w)
 	}
@@ -70,7 +72,7 @@ func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 	for _, p := range peers {
 		switch stance, keeper := h.searcher.stanceOf(p, g.id), h.member.IsKeeper(p); {
 		case keeps && (stance == frame.Forgot || stance == frame.Passed || stance == frame.Unsure && keeper):
-			h.noteWord(g.id, word{p.Key, stance != frame.Passed, keeper})
+			h.noteWord(g.id, word{p.Key, stance != frame.Passed, stance == frame.Passed && tellsOfGiveUp(p, f.Flags), keeper})
 			g.expired = g.expired || keeper && stance == frame.Forgot
 		case !keeps && keeper && (stance == frame.Passed || stance == frame.Unaware):
 			// That a keeper is past an ID is no app's decision. It leaves a newcomer to go by its other neighbours.
@@ -79,11 +81,21 @@ func (h *History) weighKeepers(g *gap, peers []*mesh.Peer) {
 			}
 		}
 	}
+	// One that has no other goes by the members on whose word they have passed it, as if those were its neighbours.
+	vouches := func(p *mesh.Peer) bool { return tellsOfGiveUp(p, f.Flags) }
+	if !keeps && f.Stances == [frame.Stances]int{} && len(slices.DeleteFunc(slices.Clone(peers), vouches)) == 0 {
+		f.Stances[frame.Passed] = len(peers)
+	}
 	if keeps {
 		f.Forgetful = slices.DeleteFunc(f.Forgetful, func(p *mesh.Peer) bool {
 			return !h.member.IsKeeper(p) || h.searcher.stanceOf(p, g.id) != frame.Forgot
 		})
 	}
+}
+
+// tellsOfGiveUp reports whether a search shows that some member has done more than skip its ID. A neighbour of an earlier release cannot tell.
+func tellsOfGiveUp(p *mesh.Peer, flags frame.SearchFlags) bool {
+	return flags&frame.SearchTrimmed != 0 && p.Dialect().Has(link.TrimFlags)
 }
 
 // expiry is what the keepers' word shows of a gap that no member nearby holds.
@@ -157,6 +169,9 @@ func (h *History) mayPass(id wire.ID) bool {
 func (h *History) takeWords(g *gap) {
 	if words := h.words[g.id]; words != nil {
 		g.unspread = !g.expired && !slices.ContainsFunc(words, func(w word) bool { return w.trimmed })
+	}
+	if g.unspread && slices.ContainsFunc(h.words[g.id], func(w word) bool { return w.gaveUp }) {
+		g.reason = store.Abandoned
 	}
 	delete(h.words, g.id)
 }

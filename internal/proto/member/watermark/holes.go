@@ -72,7 +72,7 @@ func (h *Watermark) Disclaimer(id wire.ID, trims bool) (_ frame.Disclaimer, ok b
 	case frame.Forgot, frame.Unsure:
 		return frame.Disclaimer{ID: id, Trimmed: !skipped, Unsure: stance == frame.Unsure}, true
 	case frame.Passed:
-		return frame.Disclaimer{ID: id}, true
+		return frame.Disclaimer{ID: id, GaveUp: !h.OnlySkipped(id)}, true
 	default: // it remembers only so many of the IDs that it has given up
 		return frame.Disclaimer{ID: id, Unsure: true}, id.Height < h.store.WholeFrom()
 	}

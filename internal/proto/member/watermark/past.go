@@ -36,8 +36,8 @@ func (h *Watermark) Stance(id wire.ID, trims bool, insists func() bool) frame.St
 // OnlySkipped reports whether the member has gone past id only by a join from now or a skip. It then knows of nobody who has deleted it.
 func (h *Watermark) OnlySkipped(id wire.ID) bool {
 	switch {
-	case h.keeps(): // it has passed a hole on the word of members, and none of them had trimmed that
-		return h.store.Unspread(id) && !h.store.Has(id)
+	case h.keeps(): // it has passed a hole on the word of members, and none of them had trimmed that or given it up
+		return h.store.Reason(id) == store.Unspread && !h.store.Has(id)
 	case id.Height < h.settings.GoneUnder:
 		return false
 	case h.store.IsBeforeStart(id):

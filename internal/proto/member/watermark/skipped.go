@@ -7,14 +7,17 @@ import (
 	"kestrel.example/skein/internal/store"
 )
 
-// Messages that a skip has declined can still come in packed bundles, though no new message depends on them. A packer cites its own
+// Messages that a skip has declined can still come, though no new message depends on them. A packer cites its own
 // last bundle however old that is, a holder that lags names an old bundle as its head, and a second packer may pack them again.
 // They stay out of the log, and gaps stand for them.
 
-// SkippedIn returns the IDs that must be gaps, so that the member does without the skipped messages of a packed bundle. That is the
+// SkippedIn returns the IDs that must be gaps, so that the member does without the skipped messages of a bundle. That is the
 // bundle's own ID if it is part of the skipped history. Otherwise it may follow news, and is logged without those messages.
 func (h *Watermark) SkippedIn(b *wire.Bundle) (gaps []wire.ID) {
-	if b.Solo() || b.Contents.Low >= h.store.SkipState().SkipUnder && !b.Abridged() || h.store.Lookup(b.ID) != store.Absent {
+	if b.Contents.Low >= h.store.SkipState().SkipUnder && !b.Abridged() || h.store.Lookup(b.ID) != store.Absent {
+		return nil
+	}
+	if b.Solo() && !h.store.SkipState().Cut.Names(&b.Messages[0]) { // a copy of its author's folder may have written it since
 		return nil
 	}
 	if h.store.GivenUp(b.ID) && h.store.Reason(b.ID) != store.SkippedAhead {

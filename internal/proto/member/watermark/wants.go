@@ -31,6 +31,9 @@ func (w Want) Sought() bool { return w == AsHistory || w == AsMessage }
 
 // Wants is the one rule for whether a given-up ID is still wanted.
 func (h *Watermark) Wants(id wire.ID) Want {
+	if h.Rereads(id) {
+		return AsHistory
+	}
 	if !h.store.GivenUp(id) {
 		return NoGap
 	}
@@ -60,13 +63,17 @@ func (h *Watermark) Wants(id wire.ID) Want {
 // Wanted returns, in ascending order, the given-up IDs for which Wants returns one of the given values. It looks at all
 // the gaps that the store remembers, and not only at the latest, which a status lists.
 func (h *Watermark) Wanted(wants ...Want) []wire.ID {
-	return slices.DeleteFunc(h.store.AllGivenUp(), func(id wire.ID) bool { return !slices.Contains(wants, h.Wants(id)) })
+	ids := h.store.AllGivenUp()
+	if len(h.settings.Unchecked) > 0 {
+		ids = slices.Compact(slices.SortedFunc(slices.Values(append(ids, h.settings.Unchecked...)), wire.ID.Compare))
+	}
+	return slices.DeleteFunc(ids, func(id wire.ID) bool { return !slices.Contains(wants, h.Wants(id)) })
 }
 
 // OwedByLeaver returns the gaps that a leaver must hand on, or say that it lacks, before it deletes its copy: those that the
 // member seeks, and those that its app has given up and that it is sure never to have had.
 func (h *Watermark) OwedByLeaver() []wire.ID {
-	return slices.DeleteFunc(h.store.AllGivenUp(), func(id wire.ID) bool {
+	return slices.DeleteFunc(append(h.store.AllGivenUp(), h.settings.Unchecked...), func(id wire.ID) bool {
 		want := h.Wants(id)
 		return !want.Sought() && (want != IfOffered || h.store.Reason(id) != store.Declined || !h.stillLacks(id))
 	})

@@ -51,8 +51,7 @@ type Watermark struct {
 	low       lowBranch
 	holes     holes
 	siblings  siblingTops
-	// searchedUpTo is how far FindOldHoles has come.
-	searchedUpTo wire.ID
+	search    holeSearch
 	// refillsUntil is when a refill counts as over, if nothing more comes for it.
 	refillsUntil mono.Time
 }
