@@ -19,6 +19,7 @@ import (
 	"kestrel.example/skein/internal/moderate"
 	"kestrel.example/skein/internal/proto/acl/policy"
 	"kestrel.example/skein/internal/proto/engine"
+	"kestrel.example/skein/internal/proto/feed/rpc"
 	"kestrel.example/skein/internal/store"
 )
 
@@ -172,7 +173,7 @@ func (a Admin) Revoke(ctx context.Context, invite Key, options ...LowerOption) e
 
 // SetRole gives a key a role: [None] bans it, and [Reader] mutes it. Its posts in this node's log then go on standing, and
 // all others are void at every member, whenever they were written. So the call first syncs, and fails with [ErrPartial] if it
-// cannot, or if the node lacks history. A second call can add posts. Giving the role back revives none.
+// cannot, if the node lacks history, or if the key has not called the keepers since all three were down. A second call can add posts. Giving the role back revives none.
 // A mute of a key that turns out to be banned leaves it banned.
 //
 // Demoting a moderator treats its bans, redactions and invites in the same way.
@@ -373,6 +374,44 @@ func (m *moderator) CatchUp(joins bool) error {
 		return fmt.Errorf("%w: %s", ErrPartial, why)
 	}
 	m.caughtUp = true
+	return nil
+}
+
+var (
+	errUnanswered = fmt.Errorf("%w: %s", ErrPartial, notUpToDate)
+	errUnheard    = fmt.Errorf("%w: the keepers have been down, and that member has not called them since", ErrPartial)
+)
+
+// CatchUpOn tries twice, since keepers that are just returning may refuse the question and still end the Sync.
+func (m *moderator) CatchUpOn(author wire.Key) error {
+	if err := m.askAndCatchUp(author); !errors.Is(err, errUnanswered) {
+		return err
+	}
+	return m.askAndCatchUp(author)
+}
+
+// askAndCatchUp asks first, so that the Sync brings what the author has handed in by the time of the answer.
+func (m *moderator) askAndCatchUp(author wire.Key) error {
+	c := m.channel
+	var question *rpc.CallerQuestion
+	_ = c.with(func(now mono.Time) error { // CatchUp fails in a channel that has ended
+		question = c.inner.AskAboutCaller(now, author)
+		return nil
+	})
+	if question == nil {
+		return m.CatchUp(false)
+	}
+	err := m.CatchUp(false)
+	var answered, unheard bool
+	c.node.driver.Step(func(*engine.Node, mono.Time) { answered, unheard = question.End() })
+	switch {
+	case err != nil || slices.ContainsFunc(c.Status().Neighbours, func(n Neighbour) bool { return n.Key == Key(author) }):
+		return err
+	case unheard:
+		return errUnheard
+	case !answered:
+		return errUnanswered
+	}
 	return nil
 }
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The keepers are down while Ann, the moderator, sleeps. Bob's post is confirmed by three members, and they all sleep. The keepers return.
-A few seconds later Ann wakes and mutes Bob. The holders then wake.
-Right (docs/limits.md): nobody in Ann's reach knows of the post, so the mute succeeds and the post is void at every member alike. Bob is told so, and a second call that keeps the post
+A few seconds later Ann wakes and mutes Bob, and overrides the refusal that this would get. The holders then wake.
+Right (docs/abuse.md): nobody in Ann's reach knows of the post, so the mute succeeds and the post is void at every member alike. Bob is told so, and a second call that keeps the post
 shows it again everywhere. With `control` the keepers stay up, and the post stands throughout."""
 import os, sys
 sys.dont_write_bytecode = True
@@ -19,7 +19,7 @@ def case(net):
     sleep(1), [n.ok("POST", "/v1/node/sleep") for n in (bob, *others)], sleep(2)
     CONTROL or [fleet.start(k) for k in fleet.keepers]
     sleep(8), ann.ok("POST", "/v1/node/wake")
-    began, answer = now(), set_role(ann, bob, "reader")
+    began, answer = now(), set_role(ann, bob, "reader", **{} if CONTROL else {"keep": []})
     took = now() - began
     [n.ok("POST", "/v1/node/wake") for n in (bob, *others)], sleep(8)
     shown, state = [shows(n, "an innocent post") for n in (ann, *others)], bob.state(id)

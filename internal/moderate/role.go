@@ -85,11 +85,24 @@ func (c *RoleChange) set(g policy.Signer, keep []wire.PostID) ([]record.Draft, e
 	return g.SetRole(c.Key, c.Role, keep)
 }
 
+// catchUp asks after the key itself if the call would void what it may have written.
+func (c *RoleChange) catchUp(n Node) error {
+	mayWrite := false
+	err := n.Look(func(g policy.Signer) error {
+		mayWrite = c.present(g) >= record.Writer || !g.State().Knows(c.Key)
+		return nil
+	})
+	if err == nil && mayWrite && c.Role < record.Writer && c.Lowers {
+		return n.CatchUpOn(c.Key)
+	}
+	return n.CatchUp(false)
+}
+
 // round takes the steps once. Unsure means that the owner has raised a key unchecked, which may be a moderator elsewhere.
 func (c *RoleChange) round(n Node) (unsure bool, err error) {
 	var s survey
 	if !c.Partial {
-		s.stale = n.CatchUp(false)
+		s.stale = c.catchUp(n)
 	}
 	if c.Role < record.Writer || c.Erase || len(c.Drop) > 0 {
 		if err := c.scan(n, &s); err != nil {

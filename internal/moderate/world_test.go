@@ -214,6 +214,8 @@ func (c *caller) CatchUp(bool) error {
 	return nil
 }
 
+func (c *caller) CatchUpOn(wire.Key) error { return c.CatchUp(false) }
+
 func (c *caller) Scan(match func(policy.Header) bool) ([]policy.Header, error) {
 	defer c.meanwhile()
 	return slices.DeleteFunc(slices.Clone(c.log), func(h policy.Header) bool { return !match(h) }), nil

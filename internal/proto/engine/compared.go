@@ -1,6 +1,22 @@
 package engine
 
-import "kestrel.example/skein/internal/format/record"
+import (
+	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/format/record"
+	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/proto/feed/rpc"
+)
+
+// AskAboutCaller asks the keepers whether a key has called them since an outage. It returns nil if there are none.
+func (c *Channel) AskAboutCaller(now mono.Time, key wire.Key) *rpc.CallerQuestion {
+	if c.client == nil {
+		return nil
+	}
+	c.node.now = now
+	defer c.node.settle()
+	c.touch()
+	return c.client.AskAboutCaller(now, key)
+}
 
 // These two follow a call of Sync in an owned channel. Unlike its end they need no messages, and they leave out the joins.
 

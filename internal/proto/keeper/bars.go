@@ -27,6 +27,11 @@ func (k *Keeper) ListHolds(id wire.ChannelID) bool { return k.seats.ListHolds(k.
 // KeepsUp implements engine.Keeper.
 func (k *Keeper) KeepsUp(id wire.ChannelID) bool { return k.seats.KeepsUp(k.node.Now(), id) }
 
+// AfterOutage implements engine.Keeper. A channel that was attached later has had none.
+func (k *Keeper) AfterOutage(id wire.ChannelID) bool {
+	return k.inherited[id] && k.seats.AfterOutage(id)
+}
+
 // Stored implements engine.Keeper.
 func (k *Keeper) Stored(id wire.ChannelID) {
 	if c := k.channels[id]; c != nil && c.Channel != nil {

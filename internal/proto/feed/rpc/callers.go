@@ -12,7 +12,7 @@ import (
 
 const kindCalled kind = 48
 
-// The answers. A keeper that has had no outage says nothing of the key.
+// The answers. Any keeper that the key has called will do: it has either started since the outage, or been there to take the posts.
 const (
 	noOutage byte = iota
 	notCalled
@@ -42,12 +42,12 @@ func (c *Callers) Answer(question *wire.Reader) []byte {
 	var key wire.Key
 	question.Fill(key[:])
 	switch {
-	case c.AfterOutage == nil || !c.AfterOutage():
-		return []byte{noOutage}
 	case c.called[key]:
 		return []byte{hasCalled}
+	case c.AfterOutage != nil && c.AfterOutage():
+		return []byte{notCalled}
 	}
-	return []byte{notCalled}
+	return []byte{noOutage}
 }
 
 // CallerQuestion asks the three keepers whether a key has called since an outage.

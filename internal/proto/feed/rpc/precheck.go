@@ -76,6 +76,7 @@ func (p *Precheck) Serve(now mono.Time, keeper Keeper) {
 		return
 	}
 	d := p.poster.handler
+	d.Callers.Note(p.Request.From())
 	d.backend.Offered(p.slip.id)
 	handed := d.backend.TakeGenuine(p.Request.From(), p.signatures.bundles)
 	d.awaitReceipt(now, p.Request, p.slip, true, handed)

@@ -35,10 +35,11 @@ type Seats interface {
 	List() *fleet.List
 	// Acts reports whether no sibling in an earlier seat is alive.
 	Acts(id wire.ChannelID) bool
-	// Informed, ListHolds and KeepsUp are those of [replica.Seats].
+	// Informed, ListHolds, KeepsUp and AfterOutage are those of [replica.Seats].
 	Informed(id wire.ChannelID) bool
 	ListHolds(id wire.ChannelID) bool
 	KeepsUp(id wire.ChannelID) bool
+	AfterOutage(id wire.ChannelID) bool
 	// Stored says that more of the channel's metadata is on disk.
 	Stored(id wire.ChannelID)
 }
@@ -132,6 +133,9 @@ func (c *Channel) Handler() *rpc.Handler {
 	if c.handler == nil {
 		c.handler = rpc.NewHandler(c.config.Keeper, backend{c.member, c}, c.config.Secret)
 		c.handler.Previews = c.previews()
+		if c.config.Guard != nil {
+			c.handler.Callers.AfterOutage = func() bool { return c.config.Seats.AfterOutage(c.config.ID) }
+		}
 		c.handler.SetAudience(backend{c.member, c})
 		c.poster = rpc.NewPoster(c.config.Board, c.handler, backend{c.member, c}, c.config.Secret)
 	}

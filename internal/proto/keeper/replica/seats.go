@@ -112,6 +112,8 @@ type shard struct {
 	// abreast is true if this run has been ready, and has been in touch with a sibling ever since, last at touchAt. It has then seen what was kept.
 	abreast bool
 	touchAt mono.Time
+	// afterOutage is true if it has compared while no sibling in reach was ready.
+	afterOutage bool
 }
 
 // Seats is the state of one keeper in its fleet.
@@ -262,6 +264,7 @@ func (s *Seats) advance(now mono.Time) {
 	for i := range fleet.Shard(fleet.Shards) {
 		sh := &s.shards[i]
 		if sh.stage == comparing {
+			sh.afterOutage = sh.afterOutage || sh.findsOutage(i)
 			s.fill(i, s.sources(i, sh))
 		}
 		barred := 0
