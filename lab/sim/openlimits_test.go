@@ -10,7 +10,7 @@ import (
 
 // In each of these stories a node has the same files and packets as in another, in which what it does is right.
 // journal/limits-that-were-bugs.md has the pairs, and each test asserts what docs/limits.md says of its story.
-// The last two are open bugs instead, and are expected to fail.
+// The last one is an open bug instead, and is expected to fail.
 
 func TestRestoredAuthorThatWritesAheadOfAForgottenMessage(t *testing.T) {
 	t.Parallel()
@@ -150,7 +150,7 @@ func TestLastLeaverAfterAnUnmetNewcomerHasLeft(t *testing.T) {
 	s.wait(time.Minute)
 	ann.wake()
 	s.wait(10 * time.Minute)
-	unmet.Bound(t, ann.gone(), "after ten minutes, the last leaver has ended: %v", ann.gone())
+	s.expect(ann.gone(), "after ten minutes, the last leaver has ended")
 }
 
 func TestSeedInWhichAGapIsGivenUpAsANeighbourGetsItsAncestors(t *testing.T) {

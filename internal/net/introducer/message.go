@@ -142,6 +142,8 @@ type Answer struct {
 	// Silent has a bit for each of those, the seniors lowest, that the introducer has not heard lately.
 	Silent uint8
 	Bulletin
+	// Departed holds the latest members that have left for good.
+	Departed []link.MemberID
 }
 
 // Append appends the packet to b.
@@ -151,7 +153,7 @@ func (m *Answer) Append(b []byte) []byte {
 		return binary.BigEndian.AppendUint64(b, m.Cookie)
 	}
 	b = binary.BigEndian.AppendUint64(b, m.Rank)
-	return m.append(append(link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others), m.Silent))
+	return appendDeparted(m.append(append(link.AppendContacts(link.AppendContacts(b, m.Seniors), m.Others), m.Silent)), m.Departed)
 }
 
 // Awake returns the contacts that are not silent, or that the caller knows better of.
@@ -179,7 +181,7 @@ func ParseAnswer(packet []byte) (Answer, error) {
 		m.Rank = r.Uint64()
 		m.Seniors = link.ReadContacts(&r, rosterHalf)
 		m.Others, m.Silent = link.ReadContacts(&r, rosterHalf), r.Byte()
-		m.Bulletin = readBulletin(&r)
+		m.Bulletin, m.Departed = readBulletin(&r), readDeparted(&r)
 	default:
 		r.Fail()
 	}

@@ -53,7 +53,7 @@ func (m *Bulletin) append(b []byte) []byte {
 }
 
 func readBulletin(r *wire.Reader) (m Bulletin) {
-	if r.Len() == 0 || r.Byte() != bulletinMark {
+	if !takeMark(r, bulletinMark) {
 		return m
 	}
 	m.Young, m.Cursor = r.Byte() != 0, r.Uvarint()

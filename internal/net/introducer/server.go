@@ -10,6 +10,7 @@
 //	0x17 challenge  nonce[8] | address seen | cookie[8]
 //	0x18 roster     nonce[8] | address seen | rank[8] | count[1], seniors | count[1], others | a bit for each that is silent[1]
 //	                and if there is a bulletin: 0x01 | young[1] | cursor, as a varint | count[1], notices with their sizes
+//	                and if members have left: 0x02 | count[1], member IDs[8 each]
 //	0x19 unknown    nothing: register again
 //	0x1a relay      member ID[8] | a packet for that member
 //	0x1b relayed    a packet
@@ -203,6 +204,7 @@ func (s *Server) register(now mono.Time, from netip.AddrPort, m *Register) (prov
 	if m.WantRoster {
 		answer.Seniors, answer.Others = s.table.roster(now, from, m)
 		answer.Silent = s.table.silent(now, slices.Concat(answer.Seniors, answer.Others))
+		answer.Departed = slices.Clone(s.table.departed[m.Topic])
 	}
 	s.stats.Registrations++
 	if answer.Rank = s.table.list(now, from, m); answer.Rank == Unlisted {

@@ -108,10 +108,18 @@ func (g *Group) countAnswer(now mono.Time, v *visit, answer *introducer.Answer) 
 		v.slowness = min(now.Sub(v.askedAt), openingLife)
 		return
 	}
+	g.dropDeparted(answer.Departed)
 	v.counted, v.slowness, c.endsAt = true, 0, min(c.endsAt, now.Add(g.node.atPace(headcountGrace)))
 	if !g.HastenHeadcount(now) {
 		c.endsAt = min(c.endsAt, now)
 	}
+}
+
+// dropDeparted stops expecting members that an introducer has seen leave. A roster names any that joins again.
+func (g *Group) dropDeparted(ids []link.MemberID) {
+	before := len(g.lost.entries)
+	g.lost.entries = slices.DeleteFunc(g.lost.entries, func(e lostEntry) bool { return slices.Contains(ids, e.ID) })
+	g.changed = g.changed || len(g.lost.entries) < before
 }
 
 func (g *Group) tickHeadcount(now mono.Time) {
