@@ -25,7 +25,7 @@ The proof needs a holder of which nobody else has a trace. Each way round it rem
 | The introducer keeps the names | It would need a disk, and a channel need not have one |
 | Readers mark A `Late` | They cannot tell A from a concurrent message of another device with that key. And the order would still be wrong. |
 
-So the order cannot be kept. The mark [was built later](bugs/forgotten-message-comes-unmarked.md): B says that it is its device's first since a loss, and each reader marks that device's earlier messages `Late`.
+So the order cannot be kept. The mark [was built later](bugs/forgotten-message-comes-unmarked.md): B says that it is its device's first since a loss, and each reader [marks what it may have overtaken](which-messages-are-late.md) `Late`.
 
 ## The last leaver was narrower than it looked
 

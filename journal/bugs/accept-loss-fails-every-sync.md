@@ -70,3 +70,14 @@ Four rules meet here, and a `Sync` that succeeds would have to break one:
 4. A member logs nothing past a missing message until its own app gives that up.
 
 The designs above each break one of them, or redefine "kept" with a second store at keepers. That store is a new feature, and helps only until one app gives the record up and writes.
+
+## A proof
+
+Call the lost message L and its sequel S. The case wants Bob's `Sync` to succeed while his app gives nothing up. Whatever the keepers do, either two of them end up with S on disk, or at most one does.
+
+- **Two have it.** Then S is kept, as the released manual defines that, and a `Sync` by keepers that succeeds has S in Bob's log. S cites L, which nobody has. A member with default settings logs nothing past a missing message unless its app gives that up. So the `Sync` must fail.
+  A second store, a list of hidden heads or a count of receipts only changes what "kept" means, which weakens the promise. The design that was built lets Bob pass L, which breaks the other one.
+- **At most one has it.** That is the disk which has just gone bad, and S may be a confirmed message whose author has left. `TestSequelsOutlastAnAcceptedLoss` forbids that, since the undone fix lost such messages.
+
+So no design passes both the case and that test without changing a released promise. The sentence that the case quotes, that a missing message which was never kept does not fail a `Sync` by keepers, cannot hold in general either.
+If any member gives L up and writes, its message is kept and follows L, and the first branch applies with no operator involved. The sentence is true only while no kept message follows the missing one.

@@ -1,6 +1,7 @@
-# Discard fails on a full disk if the folder's one block is full too
+# Discard failed on a full disk if the folder's one block was full too
 
-- **Found by** a tester, which was a model. It is in the seventh release. On a full ext4 volume with 13 to 15 channels, each `Discard` gives `ErrFull`, so the user cannot make room.
-- **Cause.** It first renames the channel's settings, and the longer name needs a new block for `channels/`.
-- **Not fixed, and not tried.** Removing a file of that folder that can be made again would free an entry.
-- **Test.** The case `disk_full/discard_works_with_a_full_directory_block` is expected to fail.
+- **Found by** a tester, which was a model. It is in the seventh release. On a full ext4 volume with 13 to 15 channels, each `Discard` gave `ErrFull`, so the user could not make room.
+- **Cause.** It first renames the channel's settings, and the new name needs a new block for `channels/`.
+- **Fix.** If that finds the disk full, it deletes the channel's parked bundles, its list of neighbours and the second copy of its heads, and tries again. That frees both names and blocks, and a channel can do without all three.
+- **Tests.** `TestLeaveMakesRoomForItsMarkInAFullDirectory`, and the case `disk_full/discard_works_with_a_full_directory_block`. That case also passed with 24 to 55 channels, whose folder has several blocks (real, one run).
+- **Cost.** None on a disk that has room.

@@ -8,8 +8,8 @@
 - **Tests.** `TestOwnMessageThatAnUnknownHolderBringsAfterALaterOneIsReported` was an expected failure. `internal/store/resumed_test.go` has kills, sealing, two restores from one backup and a second device. The case is `restores/forgotten_message_is_marked_late`.
   The three checkers of marks now allow one if the reader has had a later message of the same author. That is still a fault of order unless the author had forgotten the earlier one.
 - **Cost.** Four bytes and a date in one message, and one more small file at each reader, which is written once for each restore. Keepers can see that a device has recovered.
-- **Still open.** A snapshot of a disk that writes before it knows that it is one sends no extension. A reader would need the latest height and date of every chain in its log, in memory and across trims, which it keeps only for trimmed history.
-  `TestSnapshotReportsTheMessagesThatItHasOvertaken` expects to fail on that.
+- **Later.** A snapshot, a slow clock and another member's message were still unmarked, and [the rule was replaced](../which-messages-are-late.md). The cases are `restores/snapshot_marks_what_it_overtakes` and `restores/slow_clock_hides_no_late_mark`.
+  A further tester found that a reader marked nothing if it had joined from now after the device's first message, or had got that one erased. The device now repeats the extension for 30 days: `TestAReaderThatStartsAfterARestoreMarksWhatWasForgotten`.
 - **A side find.** A record marks all its messages up to a height. So another author's message was marked too if a late one in the same bundle followed it (1 of 1,500 drawn seeds). All messages up to that height are now logged one by one.
 - **A tester of the fix** found three regressions within a quarter of an hour. None was released.
   A preview sorted every page that had a late entry, and left the positions in place, so going on from the middle skipped and repeated messages. [It no longer sorts.](sorted-preview-has-false-positions.md)

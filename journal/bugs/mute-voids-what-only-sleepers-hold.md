@@ -1,11 +1,16 @@
-# A mute voids a confirmed post that only sleepers hold (open)
+# A mute voids a confirmed post that only sleepers hold (fixed after an outage of the keepers, open otherwise)
 
 - **Found by** a model acting as tester. Its case had since been rewritten to assert the fault, which another tester noticed at 0fe3b940.
 - **How it shows** (real). A post is confirmed by three members while the keepers are down, and all four sleep. The keepers return, and a moderator mutes the author. The call succeeds, and the post is void everywhere.
 - **Cause.** A mute spares only the posts that it lists, and nobody in the moderator's reach knows of this one.
-- **Not built: the moderator's node keeps such a post later, when members bring it.** The owner's key is on no node, so a mute by the owner could not be amended. Nor can a node tell this post from spam that a member logged while the mute was spreading.
-- **Not built, for lack of time: the call fails as `partial`** if the muted key has not called the keepers since their last outage. That waits for one key and not for every sleeper, and `Keep` already overrides it. It takes a new call to the keepers.
-- **Tests.** `moderation/mute_spares_confirmed_post_after_keeper_outage` is expected to fail. `moderation/mute_after_keeper_outage_has_one_verdict` checks that all members agree, and that `Keep` restores the post.
+- **Fix.** A keeper knows whether it has started while no sibling was ready, and notes which keys have called in an owned channel. The moderator asks all three before it syncs. If there was such an outage and the key has called none of them since,
+  a mute or ban fails as `partial`. `Keep` overrides that, and `RedactAll` does not ask.
+- **Wrong guesses.** At first only a keeper that had heard both siblings say "not ready" counted as back from an outage. On real nodes that was just the last to start. And an author whose only call was a deposit went unnoted, since deposits have a path of their own.
+- **Cost.** Three small calls for each mute, and a set of keys for each owned channel at its keepers. After an outage of the whole fleet, a member that never wakes again can be muted only with `Keep`, until all three keepers have restarted in turn.
+  That restart also ends the protection. Keepers of an earlier release give none.
+- **Tests.** `TestAMuteAfterAnOutageWaitsForItsTargetToCallTheKeepers`, `TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard`, and the case `moderation/mute_spares_confirmed_post_after_keeper_outage`.
+  `moderation/mute_after_keeper_outage_has_one_verdict` now overrides the refusal, and checks as before that all members agree, and that `Keep` restores the post.
+- **Still open.** If the keepers were up, and only cut off from the author and the holders, they have seen nothing. `moderation/mute_spares_confirmed_post_that_no_keeper_got` is expected to fail. The same goes for keepers that were all frozen.
 
 ## No fix covers it, short of refusing to mute an absent member
 
@@ -19,11 +24,10 @@ Take a channel that is split in two: Ann and the keepers on one side, and Bob wi
 In one run the post comes first, and in another the mute does. No packet crosses the split, so every node sees the same inputs in both runs, and they differ only in wall clocks, which the author can set.
 So all reach the same verdict in both, while 2 and 3 demand different ones. One of the three has to go, and Skein gives up 3 and lets `Keep` undo the damage.
 
-The keepers' outage is therefore not the cause. We ran the case with the keepers up throughout, and only cut off from Bob and the holders. The mute succeeded in 3.1 s, and the post was void at all four (real, one run).
+The fix gives up 1 where the keepers know of a split, which is their own outage. These would go further, and were not built:
 
-Two designs would refuse the call in some of those runs. Both were worked through against the code, and neither was built.
-
-| The call fails as `partial` if | What it covers | Why not |
-| --- | --- | --- |
-| The target has not called the keepers since their last outage | This case, but not the run above, nor a failed uplink of the keepers' data centre, which they cannot see | After any restart of a whole fleet, no sleeper or former member could be banned without `Keep`, which also skips the sync. Programs that ban today would start to fail. Looks are answered outside the engine's lock, so noting the callers would also put every wake of an owned channel on the slow path just after an outage. |
-| An introducer has a [notice](../../docs/protocol.md#sync) of a confirmed post of the target's that the node lacks | Any cause, but only with an introducer in reach of both sides, and only for the last eight authors. This case has none. | A notice is sealed and not signed, and a signature does not fit into its 96 bytes. Any banned member could then block the muting of any key, in the kept channels that are now the remedy for false notices. |
+| Design | Why not |
+| --- | --- |
+| Holders sign when they got the post, and it stands if three did so before the mute | The two runs above differ only in clocks, so this has to trust the holders' clocks. It needs a new kind of record, which released nodes refuse, so they would hide a post that others show. |
+| The moderator's node keeps such a post later, on the holders' word | The owner's key is on no node, so its mutes could not be amended. And the released manual says that unseen posts are void whenever they were written, on which a moderator relies for abuse. |
+| The call fails if an introducer has a [notice](../../docs/protocol.md#sync) of a confirmed post that the node lacks | It needs an introducer in reach of both sides. A notice is sealed and not signed, so any banned member could block the muting of any key. |

@@ -1,17 +1,17 @@
-# Open: a reply to a message that `Blocked` has shown can overtake it
+# A reply to a message that `Blocked` had shown overtook it, with no mark
 
-**Found by** a tester.
+- **Found by** a tester, which was a model.
+- **How it showed** (real). `Blocked` lists the messages that wait behind a missing one, with their texts, and the chat page shows them. Bob replied to one. When the missing message turned up, logs had the reply before its question, unmarked.
+- **Cause.** Previews and pushes note what they have shown, so that the next send follows it. `Blocked` noted nothing.
+- **Fix.** It notes the authors and heights of what it lists. While anything is blocked, the node's messages name those in an optional extension. A reader that logs a named message afterwards marks it `Late`.
+- **Tests.** `TestABlockedMessageThatWasShownIsMarkedIfAReplyComesFirst`, and the case `order/reply_follows_blocked_message_that_was_shown`.
+- **Cost.** About 10 bytes for each such author in each message, and a write of the settings when the list grows. Past eight authors, all messages between the listed heights are marked. An app that lists blocked messages without showing them causes marks too.
+  A reader of an earlier release sets no mark.
 
-**What happens.** `Blocked` lists the messages that wait behind a missing one, with their texts, and the chat page shows them. A reply to one of them does not cite it. When the missing message turns up, logs have the reply before its question, with no mark.
-
-**The cause.** Previews and pushes note what they have shown, so that the next send follows it. `Blocked` notes nothing.
-
-**No fix has been built.** Each of these breaks something that is released:
+The order itself is still reversed. Each way to keep it breaks a program that follows the released manual:
 
 | Option | What it breaks |
 | --- | --- |
-| Cite what `Blocked` has shown, as for a preview | Every later message of that member waits behind the missing one, even in its own log. An app that only lists the waiting messages could no longer chat, where the manual says that all other messages keep flowing. |
+| Cite what `Blocked` has shown, as for a preview | Every later message of that member waits behind the missing one, even in its own log. The manual says that all other messages keep flowing. |
 | Refuse sends after such a call | The same |
-| Give no payloads | Apps that show the waiting texts, as the chat page does, get empty ones. This is the only option that keeps both order and flow, and it needs an upgrade step. |
-
-**Test.** `cases/order/reply_follows_blocked_message_that_was_shown.py`, which is expected to fail. It accepts all three options.
+| Give no payloads | Apps that show the waiting texts get empty ones. |

@@ -91,6 +91,36 @@ func TestAllThatARestoredPhoneHadSentOrReadIsMarked(t *testing.T) {
 	}
 }
 
+// Bob cannot tell these from messages that are concurrent, or that he gets in the right order.
+func TestForgottenMessagesThatStillLackAMark(t *testing.T) {
+	t.Parallel()
+	for _, own := range []bool{false, true} {
+		s := newStory(t, setting{})
+		ann, bob, hal := s.trio()
+		s.wait(time.Minute)
+		snapshot := ann.backUp()
+		bob.kill()
+		author, what := hal, "another member's message that a snapshot had read"
+		if own {
+			author, what = ann, "its own message that a snapshot with a slow clock has forgotten"
+		}
+		forgotten := author.say("pay 5")
+		ann.hears(time.Minute, forgotten)
+		hal.hears(time.Minute, forgotten)
+		hal.kill()
+		if own {
+			ann.skew = -10 * time.Minute
+		}
+		ann.restore(snapshot)
+		bob.restart()
+		bob.hears(time.Minute, ann.say("cancel that"))
+		hal.restart()
+		bob.hears(time.Minute, forgotten)
+		entry, err := bob.channel.Get(forgotten)
+		unmet.Bound(t, err == nil && entry.Late, "%s should be marked", what)
+	}
+}
+
 func TestAReaderThatStartsAfterARestoreMarksWhatWasForgotten(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
