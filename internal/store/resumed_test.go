@@ -119,6 +119,7 @@ func TestWhichMessagesAreOvertaken(t *testing.T) {
 		"a known member's, whose dates lag":  {[]*wire.Bundle{read, restoredAt(1000, read.ID), byHal(501, read.ID)}, []bool{false, false, false}},
 		"the same, if she gave him up":       {[]*wire.Bundle{read, gaveUp, byHal(501, read.ID)}, []bool{false, false, true}},
 		"one that was listed":                {[]*wire.Bundle{reply, read, streamed, byHal(0, streamed.ID)}, []bool{false, false, true, false}},
+		"one that follows the list":          {[]*wire.Bundle{reply, byHal(0, reply.ID)}, []bool{false, false}},
 		"a follower's with a slow clock":     {[]*wire.Bundle{restored, slow, byHal(21, slow.ID)}, []bool{false, false, false}},
 		"a snapshot's, at the same height":   {[]*wire.Bundle{snapshot, datedAt(600, root.ID)}, []bool{false, true}},
 		"a snapshot's, higher":               {[]*wire.Bundle{snapshot, read, answer, datedAt(0, answer.ID)}, []bool{false, false, true, true}},
