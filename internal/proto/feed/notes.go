@@ -188,6 +188,9 @@ func (d *read) takeNote(now mono.Time, content []byte) {
 		return
 	}
 	note := Note{NoteKind(content[0]), content[1:]}
+	if d.holder.helper && (note.Kind == NoteGuide || note.Kind == NoteFull || note.Kind == NoteGrace) { // only keepers speak for the fleet
+		return
+	}
 	if note.Kind == NoteFull || note.Kind == NoteGrace && d.reader.Roomy {
 		d.full = true
 		d.reader.wake(now)

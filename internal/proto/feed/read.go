@@ -101,6 +101,9 @@ func (d *read) takeFrame(now mono.Time, kind frameKind, content []byte) error {
 		if d.resumed != nil {
 			content = append(d.resumed, content...)
 		}
+		if len(content) < len(wire.Signature{}) { // such frames would take far more memory than their bytes, by which that is bounded
+			return errMalformed
+		}
 		d.long, d.resumed = wire.ID{}, nil
 		d.reader.enqueue(d, content)
 	case frameLong:
