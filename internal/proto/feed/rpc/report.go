@@ -115,16 +115,16 @@ func (v *Client) tickReport(now mono.Time) {
 	}
 }
 
-// reportRead tells the first keeper that is alive, which pushes, and the others that have a session, which may take over.
+// reportRead tells all three keepers. The first that is alive pushes, and the others may stand in for it or take over.
 // In a busy channel the next message would undo the report, so it is worth one call, and no new session.
 func (v *Client) reportRead(now mono.Time) {
 	told := false
 	for seat := range v.keepers {
-		if v.streams && told || (v.streams || told) && !v.connected(seat) {
+		if v.streams && (told || !v.connected(seat)) {
 			continue
 		}
 		v.report(now, seat, v.read)
-		told = told || !v.failing(seat)
+		told = true
 	}
 }
 
