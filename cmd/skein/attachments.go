@@ -90,7 +90,7 @@ func (c *signerCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--token-file: %w", err)
 	}
 	handler, err := presign.New(presign.Config{
-		Bucket: c.Bucket, Region: c.Region, MaxSize: c.MaxSize, Origins: c.Origin,
+		Bucket: c.Bucket, Region: c.Region, MaxSize: c.MaxSize, Origins: asBrowsersSend(c.Origin),
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return credentials, nil }),
 		Authorize: func(r *http.Request, _ presign.Access) error {
 			if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {

@@ -62,7 +62,7 @@ func (f tunnelFlags) serveTunnel(keeper *skein.Keeper, keeperDir string) (server
 	allow := func(to netip.AddrPort) bool {
 		return keeper != nil && keeper.Lists(to) || slices.ContainsFunc(f.TunnelAllow, func(p netip.Prefix) bool { return p.Contains(to.Addr()) })
 	}
-	server = tunnel.NewServer(tunnel.Limits{Members: f.TunnelMembers, PerAddress: f.TunnelPerAddress, Mbit: f.TunnelMbit, MemberMbit: f.TunnelMemberMbit, AllowPrivate: allow, Origins: f.TunnelOrigin})
+	server = tunnel.NewServer(tunnel.Limits{Members: f.TunnelMembers, PerAddress: f.TunnelPerAddress, Mbit: f.TunnelMbit, MemberMbit: f.TunnelMemberMbit, AllowPrivate: allow, Origins: asBrowsersSend(f.TunnelOrigin)})
 	mux := http.NewServeMux()
 	mux.Handle("GET "+tunnel.Path, server)
 	slog.Info("serving tunnels", "listen", listener.Addr(), "tls", !f.TunnelPlain)
