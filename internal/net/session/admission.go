@@ -98,6 +98,7 @@ type admission struct {
 	knocks int
 	// bookedUntil is, for each priority, when the last caller that was refused would have its turn.
 	bookedUntil [priorities]mono.Time
+	occupancy   occupancy
 }
 
 // Waited tells a server how long its latest packets have waited for it. One that is never told admits every caller.

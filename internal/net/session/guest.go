@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/base/offload"
+	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/net/transfer"
 )
@@ -43,6 +44,8 @@ type guest struct {
 	// unproved is true until a packet has shown that the caller gets what is sent to its address. Meanwhile hellos counts those that wait for an answer.
 	unproved bool
 	hellos   int
+	// network is where it was proved.
+	network netip.Prefix
 	// awaited counts the early calls that a remote handler has yet to answer. Ticket, unless nil, follows their answers.
 	awaited int
 	ticket  []byte
@@ -121,7 +124,9 @@ func (e *Endpoint) oldestUnproved() *guest {
 	return nil
 }
 
-func (e *Endpoint) full() bool { return len(e.guests) >= maxGuests/e.config.Shares }
+func (e *Endpoint) places() int { return maxGuests / e.config.Shares }
+
+func (e *Endpoint) full() bool { return len(e.guests) >= e.places() }
 
 // handshakesWait returns for how long the oldest handshake has waited for a core.
 func (e *Endpoint) handshakesWait(now mono.Time) time.Duration {
@@ -161,7 +166,7 @@ func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byt
 }
 
 func (e *Endpoint) takeHello(now mono.Time, from netip.AddrPort, mark fingerprint, packet []byte) {
-	if e.full() && e.oldestUnproved() == nil {
+	if e.full() && e.oldestUnproved() == nil || e.hasItsShare(from) {
 		e.load.TurnedAway++
 		return
 	}
@@ -249,6 +254,9 @@ func (g *guest) prove() {
 	}
 	if g.unproved {
 		g.unproved, g.header = false, append([]byte{kindToCaller}, g.hello.session[:]...)
+		g.broken = g.broken || g.endpoint.hasItsShare(g.addr) // it may have sent all its hellos first
+		g.network = hosts.Network(g.addr.Addr())
+		g.endpoint.admission.occupancy.add(g.network, 1)
 	}
 	g.endpoint.touch(&g.timer)
 }
@@ -282,6 +290,9 @@ func (g *guest) end() {
 	e.held, e.unsent = e.held-g.counted, e.unsent-g.countedUnsent
 	e.plan(&g.timer, mono.Never)
 	delete(e.guests, g.hello.session)
+	if !g.unproved {
+		e.admission.occupancy.add(g.network, -1)
+	}
 	if g.streams != nil {
 		g.streams.Close()
 	}
