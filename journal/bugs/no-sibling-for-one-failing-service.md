@@ -9,3 +9,6 @@
 - **A tester of the fix** found three gaps, of which two were regressions. A service that answered one keeper with `Retry-After: 1` for ever kept the siblings out, so a wait now counts only while it lasts, and only from 4 s.
   The third seat left the rows to a second of the seventh release, which ignores them. And no sibling asked about a push that was owed with no news, as after a pause.
   The cases are `pushes/sibling_pushes_where_a_keeper_is_asked_to_retry`, `pushes/sibling_pushes_what_a_resumed_phone_is_owed` and `upgrade/third_keeper_pushes_beside_an_old_second`.
+- **A later tester** found that a service which answers one keeper with 429, as a limit by address does, kept the siblings out for as long as mentions came. Each retry renewed the wait before a sibling saw it end. The seventh release pushed after 8 s.
+  Only the first wait now binds the siblings. `TestASiblingPushesWhereTheFirstKeeperIsAskedToWaitAgain` failed without that, and the case is `pushes/sibling_pushes_where_one_keeper_is_throttled`.
+  Such a push still takes a minute, since FCM asks for that of a whole project. A service that goes on throttling gets three posts for each endpoint and wait, where it got one.

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,7 +20,8 @@ const (
 // backoff is the state of one endpoint. The zero value is that of one which works.
 type backoff struct {
 	failing bool
-	// sparedUntil is the end of a wait that the service has asked for, and would ask of a sibling too.
+	// sparedUntil is the end of the first wait that the service has asked for, which it may ask of a sibling too. It is not renewed,
+	// since a service that limits only this keeper would then keep the siblings out for good.
 	sparedUntil mono.Time
 	// lane is the one for its next try.
 	lane laneID
@@ -52,7 +54,7 @@ func (p *Pusher) putOff(now mono.Time, row *subscriber, result Result) {
 	}
 	wait := min(result.Wait, longestWait)
 	if wait >= stepIn { // a shorter one is over before a sibling posts
-		row.sparedUntil = now.Add(wait)
+		row.sparedUntil = cmp.Or(row.sparedUntil, now.Add(wait))
 	} else if wait == 0 {
 		p.outAt, p.reached = min(p.outAt, now), p.reached && result.Outcome != Unanswered
 	}
