@@ -27,6 +27,8 @@ type Limits struct {
 	// Bytes bounds the logs and indexes, and Age the time since an entry arrived. Zero is no limit.
 	Bytes int64
 	Age   time.Duration
+	// Expired is the index up to which entries are over that age, whatever their dates say.
+	Expired uint64
 	// UpTo is the index of the last entry that may go.
 	UpTo uint64
 	// Keep names bundles or messages that must stay, with all that follows them in the log.
@@ -78,7 +80,7 @@ func (s *Store) Retain(l Limits) error {
 	// Only sealed segments are trimmed, so one that has its share of a limit must close even if nothing follows.
 	g := s.active()
 	large := l.Bytes > 0 && total > l.Bytes && g.Size >= s.segmentBytes
-	if g.Records > 0 && (large || l.Age > 0 && s.clock.Now()-g.Oldest > int64((l.Age/past.TrimSteps).Seconds())) {
+	if g.Records > 0 && (large || s.knownExpired(g) > 0 || l.Age > 0 && s.clock.Now()-g.Oldest > int64((l.Age/past.TrimSteps).Seconds())) {
 		if err := s.rotate(); err != nil {
 			return err
 		}
@@ -170,7 +172,7 @@ func (s *Store) trimTargets(inPlace bool) (targets []trimTarget) {
 // trimTarget works out what to trim of g, if g and the segments after it take total bytes.
 func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	l := &s.retention.limits
-	v := trimTarget{segment: g, summary: g.Summary, records: max(s.overSize(g, total), s.overAge(g))}
+	v := trimTarget{segment: g, summary: g.Summary, records: max(s.overSize(g, total), s.overAge(g), s.knownExpired(g))}
 	if v.records == 0 {
 		return trimTarget{}
 	}
@@ -178,7 +180,7 @@ func (s *Store) trimTarget(g *segment, total int64) trimTarget {
 	if v.records < g.Records {
 		// A segment of ordinary size is not worth copying: it waits until all of it may go. But expired text does not
 		// wait for what holds the rest, since that takes a neighbour.
-		worthCopying := s.oversized(g) || s.overlong(g) || s.expired(g.Newest, l.Age)
+		worthCopying := s.oversized(g) || s.overlong(g) || s.expired(g.Newest, l.Age) || s.knownExpired(g) > 0
 		if !worthCopying || g.unmendable {
 			return trimTarget{}
 		}
@@ -244,6 +246,15 @@ func (s *Store) overAge(g *segment) int {
 		return 0
 	}
 	return sort.Search(len(dates), func(n int) bool { return !s.expired(dates[n], age) })
+}
+
+// knownExpired returns how many of g's records Limits.Expired takes.
+func (s *Store) knownExpired(g *segment) int {
+	l := &s.retention.limits
+	if l.Age == 0 || l.Expired <= g.Start.Last.Index {
+		return 0
+	}
+	return s.firstRecord(g, func(p logfile.Place) bool { return p.Through > l.Expired })
 }
 
 // released returns how many of g's records precede all that must stay.

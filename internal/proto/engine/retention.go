@@ -25,6 +25,8 @@ type trimming struct {
 	// awaited is true while a snapshot waits for what is due. Entries after awaitedEnd then stay, so the wait ends under any load.
 	awaited    bool
 	awaitedEnd uint64
+	// expired is the index up to which a keeper's copies have expired at its siblings.
+	expired uint64
 }
 
 // limited reports whether any limit may come to trim the channel.
@@ -62,13 +64,16 @@ func (c *Channel) trim() {
 	if t.awaited {
 		hold.UpTo = min(hold.UpTo, t.awaitedEnd)
 	}
+	if c.Mending() { // the indexes may change
+		t.expired = 0
+	}
 	grace := c.history.Grace(c.settings.RetainAge)
 	if grace > 0 {
 		c.planUpkeep(history.ReadingTime)
 	}
 	c.retryLaterIf(c.store.Retain(store.Limits{
 		Bytes: c.node.budget.LogLimit(c.store, c.watermark.ByteLimit(), c.owned.Bytes()), Age: max(c.settings.RetainAge, c.settings.RetainAge+grace),
-		UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
+		Expired: t.expired, UpTo: hold.UpTo, Keep: hold.Keep, Proven: max(t.Proven(), c.settings.Proven), Beside: c.node.budget.Share() / 2,
 	}))
 	c.proveLog()
 	if wait, more := t.Wait(end, c.settings.RetainAge); more && c.limited() {

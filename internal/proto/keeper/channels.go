@@ -48,6 +48,9 @@ func (k *Keeper) open(ticket fleet.Ticket, p *pass) {
 	}
 	settings.Introducers, settings.IntroducerNames, _ = hosts.ParseIntroducers(ticket.Introducers) // parsing the ticket has checked them
 	k.conform(&settings)
+	if settings.RetainAge > 0 && k.seats.View(id) == (fleet.View{}) {
+		settings.Copies = engine.Refilling
+	}
 	k.node.JoinAmongMany(settings, func(opened *engine.Channel, err error) {
 		if c.Channel = opened; err != nil {
 			k.forget(id) // the phone or the sibling tries again
@@ -77,6 +80,7 @@ func (k *Keeper) grown(now mono.Time, c *kept) {
 
 func (k *Keeper) forget(id wire.ChannelID) {
 	k.channels[id].handover.stop()
+	k.stopAskingAboutCopies(id)
 	k.quotas.leave(k.channels[id].tenant)
 	delete(k.channels, id)
 }

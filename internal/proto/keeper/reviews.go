@@ -20,6 +20,7 @@ type reviews struct {
 	toReview []*kept
 	// doubted is true for each shard that was in doubt at the last review.
 	doubted [fleet.Shards]bool
+	copyRounds
 }
 
 func (k *Keeper) planReview(c *kept) {
@@ -57,6 +58,7 @@ func (k *Keeper) reviewChanged(now mono.Time) {
 		}
 	}
 	k.handOnAll(now)
+	k.reviewCopies(now)
 }
 
 // planDoubtedShards has all channels of a shard reviewed while the keeper may lack its newest list or one of its bans, and once more afterwards.
