@@ -22,4 +22,4 @@ A member may name any topic at the gateway, and keepers post ciphertext there. A
 | The device proves that it reads the topic | The challenge is itself a post there, and released apps would not answer. |
 | Anybody may read the topic | Devices may have logins, and the operator's topics none. |
 
-Only the operator knows, and says so by the token's rights. `TestNothingIsPostedToTheOperatorsOwnTopic` stays an expected failure.
+Only the operator knows, and says so by the token's rights. The first test was [built later](bugs/member-posts-to-the-operators-topic.md), once a released manual had named that rule.

@@ -33,6 +33,16 @@ The liar is a member with a valid pass, and can sign a whole tree of records as 
 
 So no fix is possible within format 5. The attach fails and says so, and that fleet gets no Grant and no message. `TestKeepersThatWereToldAnotherOwnerGetNoRole` marks the rest as expected to fail.
 
+A second look found no attempt worth building, for this reason. Take a channel that Ann owns and Eve lies about, and one that Eve owns and Ann lies about. Both members know all that an invite holds, and each can sign for itself.
+So a keeper can be sent the same calls in both, with only the link secret differing. That is a hash of the text's key, which is a hash of the owner and the salt. Without the salt it looks random, whoever the owner is, and with the salt a keeper can read the channel.
+Any rule that keeps one copy therefore picks the liar in one of the two, unless it checks a proof in zero knowledge. Released phones compute both hashes themselves, so no channel that they can join escapes that.
+The first option above would make the test pass, since its liar signs nothing. That would hide the bug, and not fix it.
+
+## A loss is reported only by the damaged keeper
+
+Two keepers have kept a message. One is then rolled back, and the other's copy is damaged. The three disks are now just as if the damaged keeper alone had ever had that message, and then [its siblings must go on](bugs/keeper-mends-for-ever.md).
+So they cannot call it a loss without calling every such record one. The damaged keeper does report it, in `skein fleet status`. `TestTheSiblingsReportAKeptMessageThatARollbackAndDamageHaveTaken` marks the rest as expected to fail.
+
 ## A keeper never deletes a channel that all have left
 
 It is so, and it loses nothing. To a keeper, a channel that all have left looks like one whose last member has an invite and has yet to use it, or sleeps.

@@ -6,3 +6,5 @@
 - **Tests.** `TestAMessageThatALinkedPhoneHasReadIsNotPushed`, and the case `pushes/read_message_is_not_pushed_again`.
 - **Left.** A keeper that the phone does not watch pushes at once, so one push can cross the report. The report then ends the reminders. A report that is under way when the node sleeps is not repeated.
 - **A tester of the fix** found that the keeper which took over in a rolling restart pushed the message again, since only one had been told. The report now goes to all that have a session: `TestAMessageThatWasReadIsNotPushedByTheKeeperThatTakesOver`, and the case `pushes/message_read_in_open_app_is_not_pushed_again`.
+- **Another tester** suspected that a sibling which [stands in](no-sibling-for-one-failing-service.md) hears no report. In the simulator it did remind a linked phone of what that had read, if the two had no session.
+  The report now goes to all three keepers unless the channel is busy, which can cost two handshakes. `TestASiblingThatStandsInRemindsOfNothingThatWasRead` failed without that.

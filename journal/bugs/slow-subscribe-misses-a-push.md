@@ -8,4 +8,6 @@
 - **A tester of the fix** found that a sleeping node then polled for ever, in a paused channel or at a fleet that had lost the channel. It now stops in both: `TestASleeperDoesNotGoOnSubscribingToAPausedChannel`, and the case `subscriptions/sleeper_falls_silent_when_its_fleet_has_lost_the_channel`.
   It also found that the push was still lost if another device with the same key had subscribed meanwhile, since the serial must then be later than that one's. A keeper now also dates the debt by the wait:
   `TestASlowSubscriptionIsOwedItsPushesBesideAnotherDeviceOfItsKey`, and the case `subscriptions/slow_subscribe_misses_no_push_beside_a_tablet`.
-- **Still open.** If the phone's clock is fast, its stale serial looks fresh, so it is not asked how long it has waited. The case `subscriptions/slow_subscribe_with_a_fast_clock_misses_no_push` is expected to fail.
+- **With a fast clock** the stale serial looked fresh, so the phone was never asked how long it had waited. A keeper's answer now says how far back pushes are owed, and a call that began 2 s or more before that tries again with its wait.
+  Each further try overstates the wait by a margin that doubles, or a line with a round trip of 3 s would try for ever. To repeat every slow call would need no new field, but would double the calls of an overloaded fleet.
+  The tests are `TestASlowSubscriptionIsOwedItsPushesWhateverThePhonesClockSays`, which failed without the fix, and the case `subscriptions/slow_subscribe_with_a_fast_clock_misses_no_push`. The cost is two or three bytes in the answer, which earlier phones ignore.
