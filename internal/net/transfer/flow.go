@@ -165,8 +165,8 @@ func (f *Flow) measure(now mono.Time, number, previous uint32, cell []byte, sile
 	s := sample{cells: float64(max(number, previous) - previous), queue: p.queue(), target: p.target(), trip: p.loop(), backlog: cell[0]&flagBacklog != 0}
 	// Credit that lay unused at the server says nothing about how much more the line could carry.
 	g := f.grantOf(now, number)
-	age, fresh := now.Sub(g.at)-s.queue, 2*(s.trip+s.target)+ackDelayFor(p.trip())+w.holdBack(p.trip())
-	s.prompt = age < fresh
+	age, fresh := now.Sub(g.at)-s.queue, 2*(s.trip+s.target)+ackDelayFor(p.trip())
+	s.prompt = age < fresh || w.size < leastWindow // the pace then holds the credit back
 	if s.prompt {
 		f.usable = min(f.usable+min(s.cells, 4)*max(w.growth, 0.5), 2*max(w.size, leastWindow))
 	} else {

@@ -27,6 +27,8 @@ const (
 	cutFactor = 0.93
 	// A cut makes up for trustedLoss at most. A higher baseline may itself come from overflow, which only a deeper cut shows.
 	trustedLoss = 0.15
+	// A rate that was measured across a pause is too low. So a cut goes at most deepestCut times as far as the lost cells explain.
+	deepestCut = 8
 	// slack is the credit beyond the window, as a share of it.
 	slack = 0.125
 	// Only loss takes a window under leastWindow. The credit then stays at that, and the pace falls, down to leastPace cells a second.
@@ -59,6 +61,8 @@ type window struct {
 	// included, of the last span. That is zero unless the queue stood throughout.
 	arrivalRates [4]float64
 	fullRate     float64
+	// passed is the share of the last span's cells that arrived.
+	passed float64
 	// bestRate is the highest arrival rate, and fades slowly.
 	bestRate float64
 	// pressed is true if the servers were short of credit in most of the last span. Otherwise its rate says little about the line.
@@ -155,19 +159,24 @@ func (w *window) arrived(now mono.Time, s sample) {
 	queued := w.queue > s.target/2
 	w.measure(now, s, queued)
 
-	change := max(w.growth, 1/w.size)
-	if w.size < leastWindow {
-		change = w.growth * w.size / leastWindow
-	}
+	// Only loss keeps a window under leastWindow. Delay does not, and nor does another server's silence.
+	paced, growth := w.size < leastWindow, max(w.growth, 1/w.size)
 	switch {
-	case queued:
+	case w.settling(now):
+		growth = 0
+	case paced:
+		growth = w.growth * w.size / leastWindow
+	}
+	change := growth
+	if queued {
 		// A few cells more in each round trip favour small windows, so that readers behind one bottleneck converge.
 		bonus := min(max(w.bestRate*bonusTime.Seconds(), 0.5), mostBonus)
 		change = max(queueGain*float64(s.target-s.queue)/float64(w.round()), -0.5) + bonus/max(w.size, leastWindow)
-	case w.settling(now):
-		change = 0
 	}
-	if change < 0 && s.backlog || change > 0 && s.prompt && w.binding {
+	if paced {
+		change = max(change, growth)
+	}
+	if change < 0 && s.backlog || change > 0 && s.prompt && (w.binding || paced) {
 		// The cells of a long queue come for a while yet after the window has shrunk enough.
 		floor := min(w.size, w.fullRate*w.trip.Seconds())
 		w.resize(max(w.size+min(s.cells, 4)*change, floor))
@@ -198,6 +207,7 @@ func (w *window) measure(now mono.Time, s sample, queued bool) {
 	}
 	copy(w.arrivalRates[1:], w.arrivalRates[:])
 	w.arrivalRates[0], w.fullRate = sp.arrived/took.Seconds(), 0
+	w.passed = sp.arrived / max(sp.cells, sp.arrived)
 	w.pressed = sp.drained < sp.arrived/4 && sp.prompt > sp.arrived/2
 	w.bestRate = max(w.bestRate/(1+took.Seconds()/30), w.arrivalRates[0])
 	switch {
@@ -226,7 +236,7 @@ func (w *window) judged(now mono.Time, lost, outage bool) {
 		size := w.size * min((1-w.loss.recent)/(1-mostRandomLoss), 1)
 		if w.pressed {
 			rate := max(w.arrivalRates[0], (w.arrivalRates[0]+w.arrivalRates[1]+w.arrivalRates[2])/3)
-			size = min(size, rate/(1-min(w.loss.baseline(), trustedLoss))*w.trip.Seconds())
+			size = min(size, max(rate/(1-min(w.loss.baseline(), trustedLoss))*w.trip.Seconds(), w.size*w.passed/deepestCut))
 		}
 		w.cut(now, size)
 	}
