@@ -21,6 +21,26 @@ The limit for one message is two trips over a phone's line and two over a keeper
 The shares of the cores come from the kernel's counts. "Computing", "sending" and "disk" divide the lab's own process by its CPU profile, which was taken on two of the phones' machines and on all keepers'.
 The machines' network is a tunnel on their own cores, and we count all CPU time outside the lab's process as sending. Switching between threads counts as computing. "Stolen" is the time that a machine's host gave to other tenants.
 
+## The third whole
+
+400,000 phones ran on 229 machines of 8 cores, and 42 keepers of 500 Mbit/s on machines of 5. The product was that of 9e2eaa7a. All three columns are from [that one run](the-third-whole.md).
+
+| | Joining | Sending | Waking |
+| --- | --- | --- | --- |
+| It took, s | 88 | 338, but for one phone that had not finished at 480 | 144 |
+| The limit, s | 30.5 | 300 | 84 for 159 GB from the keepers alone, or 37 with the phones' uplinks |
+| Half / 90% / all of the machines had finished, s | 39 / 41 / 88 | 326 / 327 / not all | 63 / 72 / 144 |
+| One request, typical / slowest 1% | A join: 0.8 / 22 s | A message of the busy channel: 178 / 780 ms | A wake: 0.47 / 30 s |
+| Phones' machines: computing / sending / disk / stolen / idle, % | 20 / 15 / 17 / 10 / 38 | 16 / 10 / 14 / 7 / 53 | 29 / 17 / 14 / 7 / 32 |
+| Keepers' machines: the same | 28 / 32 / 5 / 10 / 25 | 15 / 26 / 1 / 10 / 48 | 23 / 31 / 1 / 10 / 35 |
+| A keeper sent, Mbit/s of 425 | 24 | 340 | 335 |
+| What they waited for | The schedule, which starts phones over 30 s | The schedule. Catch-ups also waited for the keepers' lines. | The keepers' lines. The phones sent as much as the keepers: 15 against 14 Gbit/s. |
+| Why the last were last | Slower machines. The last two lost 62 and 66% of their CPU time to their hosts. | A fault: [one phone's window stayed at its least](bugs/window-stays-at-the-least-pace.md). Otherwise a few messages reached all machines alike 26 s after the load. | Slower machines. The last two lost 60 and 63% to their hosts, and the third last was done at 88 s. |
+
+Up to the 90% mark, each phase is within twice its limit. A typical message takes 2.5 times its limit of 70 ms.
+
+**What stands in the way.** The phases' tails are two machines whose hosts took most of their time. The p99 of single messages is not theirs, and [points at the packer](the-third-whole.md#what-sets-the-p99).
+
 ## The second whole
 
 400,000 phones ran on 208 machines of 8 cores, and 48 keepers of 440 Mbit/s on machines of 6. The build was c8caf2f4. [The lab ran out of file descriptors](real-machines-with-the-feed.md#the-second-whole-at-c8caf2f4-the-peak-held-and-then-the-lab-ran-out-of-file-descriptors) in the last phase.
