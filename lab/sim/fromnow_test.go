@@ -13,7 +13,6 @@ import (
 	"kestrel.example/skein/internal/format/cut"
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/unmet"
 	"kestrel.example/skein/lab/fixture"
 )
 
@@ -60,7 +59,7 @@ func TestMemberThatJoinsFromNowGetsWhatAuthorsWhoAreBehindWriteLater(t *testing.
 	s.expect(err == nil && len(page) == 3, "paging back stops where his log begins: %d, %v", len(page), err)
 }
 
-// A start leaves out the newest bundle, and that may hold several messages.
+// The newest bundle holds several messages.
 func TestMemberThatJoinsFromNowJustAfterABurstGetsOnlyItsEnd(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, setting{})
@@ -78,7 +77,7 @@ func TestMemberThatJoinsFromNowJustAfterABurstGetsOnlyItsEnd(t *testing.T) {
 	extra := len(bob.log) - len(said)
 	s.expect(extra > 0 && extra < len(old) && slices.Equal(bob.log, slices.Concat(old[len(old)-extra:], said)) && bob.status().Skipped == 0,
 		"Bob has the end of the burst with no hole, and then the new ones")
-	unmet.Bound(t, extra == 1, "he gets %d old messages, want only the newest", extra)
+	s.expect(extra == 1, "he gets %d old messages, want only the newest", extra)
 }
 
 func TestMemberThatJoinsFromNowGetsWhatANewcomerToALongHistoryWrites(t *testing.T) {

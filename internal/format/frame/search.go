@@ -109,7 +109,7 @@ func ReadSearch(r *wire.Reader) Search {
 
 // Disclaimer is a member's word that it goes on without an ID, and will not supply it.
 //
-//	ID | gaveUp*4 + unsure*2 + trimmed
+//	ID | previewed*8 + gaveUp*4 + unsure*2 + trimmed
 type Disclaimer struct {
 	ID wire.ID
 	// Trimmed is true if that is history which members have had. Otherwise the member has skipped it, or its app has given it up.
@@ -118,13 +118,15 @@ type Disclaimer struct {
 	Unsure bool
 	// GaveUp is true if it has searched for the ID in vain, and has not just skipped it. An earlier release never says so.
 	GaveUp bool
+	// Previewed is true if it has only seen the ID as the keepers' head. The word then holds only at a keeper that may have forgotten it since.
+	Previewed bool
 }
 
 // AppendDisclaimers appends a count, and then each.
 func AppendDisclaimers(b []byte, all []Disclaimer) []byte {
 	b = binary.AppendUvarint(b, uint64(len(all)))
 	for _, d := range all {
-		b = append(wire.AppendID(b, d.ID), byte(bit(d.GaveUp)<<2|bit(d.Unsure)<<1|bit(d.Trimmed)))
+		b = append(wire.AppendID(b, d.ID), byte(bit(d.Previewed)<<3|bit(d.GaveUp)<<2|bit(d.Unsure)<<1|bit(d.Trimmed)))
 	}
 	return b
 }
@@ -133,7 +135,7 @@ func AppendDisclaimers(b []byte, all []Disclaimer) []byte {
 func ReadDisclaimers(r *wire.Reader, limit int) (all []Disclaimer) {
 	for range r.Count(min(limit, r.Len()/wire.HashSize)) {
 		id, bits := r.ID(), r.Byte()
-		all = append(all, Disclaimer{ID: id, Trimmed: bits&1 != 0, Unsure: bits&2 != 0, GaveUp: bits&4 != 0})
+		all = append(all, Disclaimer{ID: id, Trimmed: bits&1 != 0, Unsure: bits&2 != 0, GaveUp: bits&4 != 0, Previewed: bits&8 != 0})
 	}
 	return all
 }

@@ -72,6 +72,7 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 	if len(skipMarkers) == 0 {
 		skipMarkers = c.previewedGaps(previewed)
 	}
+	skipMarkers = slices.Concat(c.lostPreviews(boundary, skipMarkers), skipMarkers)
 	if err := c.store.ReadFault(); err != nil { // what seems to be lacking may be here
 		done(err)
 		return
@@ -94,6 +95,18 @@ func (c *Channel) skipTo(boundary *preview.Boundary, done func(error)) {
 		}
 		done(err)
 	})
+}
+
+// lostPreviews returns the skip marker, if one is needed, for the previewed heads that the keepers have lost and the skip would pass. Nothing that
+// the member reads afterwards follows those, so its next message must still cite them.
+func (c *Channel) lostPreviews(boundary *preview.Boundary, skip []store.SkipMarker) []store.SkipMarker {
+	lost := slices.DeleteFunc(c.seen.Heads(), func(id wire.ID) bool {
+		return !slices.Contains(boundary.Lost, id) || len(skip) == 0 || id.Height >= skip[len(skip)-1].Floor || c.held.Satisfied(id) || c.InOutbox(id) != nil
+	})
+	if len(lost) == 0 {
+		return nil
+	}
+	return []store.SkipMarker{{Reason: store.Unspread, Gaps: lost, LateUnder: lost[len(lost)-1].Height}}
 }
 
 var errSkipDropped = errors.New("a write to the disk has failed, so nothing was skipped")

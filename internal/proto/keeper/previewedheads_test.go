@@ -37,6 +37,23 @@ func (m member) pushOut(id wire.ID) {
 	w.within(10*time.Second, "the trimming", func() bool { return w.holders(1, id) == 0 })
 }
 
+// outlastMemory has the channel go on until keepers of 100 KB have forgotten the ID of its newest message.
+func (m member) outlastMemory(newest wire.ID) {
+	w := m.phone.w
+	author, last, head := w.newNode().key, newest, newest
+	for range 44 {
+		messages := make([]*wire.Message, wire.MaxMessages)
+		for i := range messages {
+			messages[i] = &wire.NewSolo(m.ID(), author, wire.Nonce{1}, []wire.ID{last}, nil).Messages[0]
+			last = messages[i].ID
+		}
+		head = w.giveKeepers(wire.NewPacked(m.ID(), author, []wire.ID{head}, messages)).ID
+		w.reaches(5*time.Second, head, m)
+		w.run(time.Second)
+	}
+	w.run(5 * time.Second)
+}
+
 // summarise returns the head that a summary has shown.
 func (m member) summarise() wire.ID {
 	m.phone.w.t.Helper()
@@ -93,7 +110,9 @@ func TestSummariesOfTrimmedHeadsDoNotPileUp(t *testing.T) {
 func TestASyncMendsAFolderWithHundredsOfStaleHeads(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	_, bob, ids := w.sleeperWithBacklog()
+	ann, bob := trimmingKeepers(w)
+	ann.outlastMemory(ann.keep("old"))
+	ids := ann.backlog()
 	settings := bob.Settings()
 	for i := range 300 {
 		settings.Previewed = append(settings.Previewed, wire.ID{Height: 3, Hash: [wire.HashSize]byte{byte(i >> 8), byte(i)}})
@@ -122,6 +141,25 @@ func TestAPreviewedHeadThatTheKeepersHaveLostIsStillCited(t *testing.T) {
 	for range 3 {
 		cy.keep("higher than the question")
 	}
+	bob.glance()
+	if _, deps := bob.cites("answer"); !slices.Contains(deps, question) {
+		t.Errorf("it cites %v, without %v", deps, question)
+	}
+}
+
+func TestAPreviewedHeadThatTheKeepersHaveLostIsStillCitedAfterASkip(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	ann, bob := trimmingKeepers(w)
+	question := ann.keep("question")
+	bob.previewID(question)
+	ann.phone.Node = nil
+	w.loseAll()
+	w.run(3 * time.Second)
+	w.attached(1).backlog()
+	bob = bob.restart()
+	bob.phone.Sleep(w.now)
+	bob.skip()
 	bob.glance()
 	if _, deps := bob.cites("answer"); !slices.Contains(deps, question) {
 		t.Errorf("it cites %v, without %v", deps, question)
@@ -269,5 +307,31 @@ func TestAReplyFollowsAPushThatIsOpenedAfterASkip(t *testing.T) {
 	bob.openPush(ann, question)
 	if _, deps := bob.cites("reply"); !slices.Contains(deps, question) {
 		t.Errorf("the reply to %v cites %v", question, deps)
+	}
+}
+
+func TestAMessageThatCitesAForgottenHeadIsKeptAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, skips := range []bool{true, false} {
+		w := newWorld(t)
+		ann, bob := trimmingKeepers(w)
+		w.hold = nil
+		ann.configure(func(s *engine.Settings) { s.RetainBytes = 100_000 })
+		carl := w.attached(1)
+		w.run(time.Second)
+		carl.pause(true)
+		ann.keep("old")
+		ann.outlastMemory(bob.summarise())
+		last := ann.keep("last")
+		carl.skip()
+		carl.pause(false)
+		w.reaches(10*time.Second, last, carl)
+		hello, _ := bob.cites("hello")
+		if skips {
+			bob.skip()
+		}
+		bob.phone.Wake(w.now)
+		w.within(8*time.Second, "the keeping", func() bool { return bob.Kept(hello) })
+		w.reaches(6*time.Second, hello, ann, carl)
 	}
 }

@@ -23,7 +23,7 @@ const (
 
 // Boundary describes the older part.
 //
-//	cut | late under | count, IDs (edge) | a bit for each previewed ID
+//	cut | late under | count, IDs (edge) | a bit for each previewed ID | the same for those that are lost
 type Boundary struct {
 	// Cut covers the messages that the keeper has had. They may follow others, under the height LateUnder.
 	Cut       cut.Cut
@@ -32,6 +32,8 @@ type Boundary struct {
 	Edge []wire.ID
 	// Previewed holds those of the IDs in the request that are in it, and Newer the others.
 	Previewed, Newer []wire.ID
+	// Lost holds those of the others that the keeper has certainly never had. One of an earlier release does not say.
+	Lost []wire.ID
 }
 
 // Split returns the encoded Boundary for a member that has previewed some IDs.
@@ -65,6 +67,7 @@ func (l *Log) Split(previewed []wire.ID) ([]byte, error) {
 	}
 	answer := wire.AppendIDs(binary.AppendUvarint(past.Append(nil), l.Store.WholeFrom()), edge)
 	answer = appendSubset(answer, previewed, func(id wire.ID) bool { return l.Store.Had(id) && older(id) })
+	answer = appendSubset(answer, previewed, func(id wire.ID) bool { return l.Store.Lookup(id) == store.Absent && id.Height >= l.Store.WholeFrom() })
 	return answer, errors.Join(l.Store.CheckSettled(), l.Store.ReadFault())
 }
 
@@ -109,6 +112,9 @@ func (l *Log) tailStart(previewed []wire.ID) (store.Position, store.Cursor, erro
 // ReadBoundary reads the answer to a request with those IDs.
 func ReadBoundary(r *wire.Reader, previewed []wire.ID) Boundary {
 	b := Boundary{Cut: cut.Read(r), LateUnder: r.Height(), Edge: r.IDs(nil, r.Len()), Previewed: readSubset(r, previewed)}
+	if r.Len() > 0 {
+		b.Lost = readSubset(r, previewed)
+	}
 	b.Newer = slices.DeleteFunc(slices.Clone(previewed), func(id wire.ID) bool { return slices.Contains(b.Previewed, id) })
 	return b
 }

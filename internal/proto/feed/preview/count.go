@@ -95,11 +95,12 @@ func (c *counter) countFrom(from store.Cursor) error {
 		c.addIndexedMentions(c.backlogStart(c.asked, first, last))
 	}
 	c.Mentions.IDs = newest(c.Mentions.IDs, MaxMentions+1)
-	c.enqueue(slices.DeleteFunc(slices.Concat(c.Store.DurableHeads(), c.lingering.at(last)), func(id wire.ID) bool {
+	heads, err := c.headsAt(last)
+	c.enqueue(slices.DeleteFunc(heads, func(id wire.ID) bool {
 		at, _ := c.Store.Locate(id)
 		return at >= end // Rest stands for it
 	}))
-	return nil
+	return err
 }
 
 // shownAfter estimates how many of the entries that follow an index remain without the member's own, repeats and hidden ones above Top.

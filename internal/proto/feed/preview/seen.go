@@ -111,8 +111,11 @@ func (s *Seen) lacks(id wire.ID) bool { return !s.log.Has(id) && !s.log.GivenUp(
 // log's own heads follow it across that gap. Where the member has given up a keeper's head too, that one takes its place.
 //
 // If the log is whole from such a head's height on, it would have the head if the keepers' heads followed it. So they have lost it, and it stays.
+// So does one that a skip has found to be lost.
 func (s *Seen) Looked(before, keepers []wire.ID) {
-	inGap := func(id wire.ID) bool { return id.Height < s.log.WholeFrom() && slices.Contains(before, id) }
+	inGap := func(id wire.ID) bool {
+		return id.Height < s.log.WholeFrom() && slices.Contains(before, id) && !s.log.Unspread(id)
+	}
 	heads := s.Heads()
 	lowest := slices.IndexFunc(heads, inGap)
 	if lowest < 0 {

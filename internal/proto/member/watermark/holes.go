@@ -63,10 +63,19 @@ func (h *Watermark) Declines(id wire.ID, trims bool) bool {
 }
 
 // Disclaimer returns the member's word on an ID that a keeper lacks. It has none if it holds the ID or would wait for it.
+// A previewed head is the exception. It was kept, so a keeper that has forgotten it need not wait for it as for a new message.
 func (h *Watermark) Disclaimer(id wire.ID, trims bool) (_ frame.Disclaimer, ok bool) {
-	if h.store.Lookup(id) == store.Held || h.store.IsDamaged(id) || h.store.ReadFault() != nil || h.graph.Holds(id) || h.graph.Awaits(id) {
+	if h.store.Lookup(id) == store.Held || h.store.IsDamaged(id) || h.store.ReadFault() != nil || h.graph.Holds(id) {
 		return frame.Disclaimer{}, false
 	}
+	if d, past := h.pastWord(id, trims); past && !h.graph.Awaits(id) {
+		return d, true
+	}
+	return frame.Disclaimer{ID: id, Trimmed: true, Unsure: true, Previewed: true}, slices.Contains(h.settings.Previewed, id)
+}
+
+// pastWord returns the word of a member that has gone past id, if it has.
+func (h *Watermark) pastWord(id wire.ID, trims bool) (_ frame.Disclaimer, past bool) {
 	skipped := h.settings.FromNow && id.Height < h.store.SkipState().Start && !h.store.Had(id)
 	switch stance := h.Stance(id, trims, func() bool { return false }); stance {
 	case frame.Forgot, frame.Unsure:
@@ -84,7 +93,9 @@ func (h *Watermark) Binding(message wire.ID, all []frame.Disclaimer) []frame.Dis
 		return nil
 	}
 	ancestors := h.graph.Ahead(message)
-	return slices.DeleteFunc(all, func(d frame.Disclaimer) bool { return d.Unsure && !ancestors[d.ID] })
+	return slices.DeleteFunc(all, func(d frame.Disclaimer) bool {
+		return d.Unsure && !ancestors[d.ID] || d.Previewed && !h.store.MayHaveTrimmed(d.ID)
+	})
 }
 
 // mostLookedThrough bounds the parked messages that Gaps parses.

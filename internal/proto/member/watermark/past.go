@@ -67,6 +67,10 @@ func (h *Watermark) Past(kind frame.CutKind, upTo store.Position) (past history.
 	if kind == frame.CutAtMeeting {
 		past.Cut, past.Recent, err = h.store.Present(upTo, history.RecentIDs)
 		past.Heads = h.sideHeads(past.Recent)
+		for _, m := range h.packedBefore(upTo) {
+			past.Cut.AddBundle(m.Alone())
+			past.Recent = append(past.Recent, m.ID)
+		}
 		if len(past.Recent) < history.RecentIDs { // its own start is among the last
 			past.Recent = append(past.Recent, h.store.BeforeStart()...)
 		}
@@ -78,6 +82,25 @@ func (h *Watermark) Past(kind frame.CutKind, upTo store.Position) (past history.
 	past.Cut.BlindFormat1(skipState.Format1LateUnder)
 	past.LateUnder = skipState.LateUnder
 	return past, err
+}
+
+// packedBefore returns the messages that precede an entry in its record. A newcomer fetches that bundle, and leaves them out. If they
+// cannot be read, it only gets a few older messages.
+func (h *Watermark) packedBefore(entry store.Position) (messages []*wire.Message) {
+	if entry.Index <= h.store.First().Index {
+		return nil
+	}
+	e, err := h.store.EntryAt(entry.Index)
+	if err != nil {
+		return nil
+	}
+	record, _ := h.store.RecordEntries(e.Message.ID)
+	for _, e := range record {
+		if e.Position.Index < entry.Index {
+			messages = append(messages, e.Message)
+		}
+	}
+	return messages
 }
 
 // sideHeads returns the highest heads of a newcomer's skipped history, of which recent holds those in this member's log.
