@@ -16,3 +16,5 @@ func (v *visited) BundleAt(at store.Cursor) *wire.Bundle {
 }
 
 func (v *visited) Incomplete(id wire.ID) bool { return v.graph.Incomplete(id) }
+
+func (v *visited) DroppedFrom() uint64 { return v.graph.DroppedFrom() }

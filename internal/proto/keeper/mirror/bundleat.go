@@ -24,3 +24,4 @@ func (w *window) BundleAt(at store.Cursor) *wire.Bundle {
 
 func (follower) Incomplete(wire.ID) bool { return false }
 func (follower) Parks(wire.ID) bool      { return false }
+func (follower) DroppedFrom() uint64     { return 0 }

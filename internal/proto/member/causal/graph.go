@@ -121,6 +121,7 @@ func (g *Graph) evict() {
 		if g.drop(victim); victim.History {
 			g.Spilled = append(g.Spilled, Gap{ID: victim.ID, Source: victim.Source})
 		}
+		g.noteEviction(victim)
 		g.Evicted++
 	}
 }
@@ -269,6 +270,7 @@ func (g *Graph) advance(p *parked) error {
 		if err := g.Deliver(b); err != nil {
 			return err
 		}
+		g.noteRelease(p)
 		g.unpark(p)
 	}
 	return nil

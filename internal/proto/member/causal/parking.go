@@ -24,6 +24,7 @@ type parked struct {
 	// author is whose pass it waits for, or nil.
 	author       *wire.Key
 	void         bool
+	spell        uint32 // of overflow, when it was parked
 	news         news
 	survey       *survey // or nil
 	ranked.Place         // in its account
@@ -54,6 +55,7 @@ type buffer struct {
 	byAge ranked.Queue[*news]
 	// grown is true if the maps have held over keptRoom bundles.
 	grown bool
+	overflow
 }
 
 // account holds what one source has parked.
@@ -70,7 +72,7 @@ func (g *Graph) park(b *wire.Bundle, origin Origin) *parked {
 	for int(origin.Source-Own) >= len(g.accounts) {
 		g.accounts = append(g.accounts, account{})
 	}
-	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages), void: g.Gate.Void(b)}
+	p := &parked{Contents: b.Contents, Origin: origin, raw: b.Raw, messages: len(b.Messages), void: g.Gate.Void(b), spell: g.spell}
 	g.parked[b.ID] = p
 	g.gaps.remove(b.ID)
 	g.accounts[p.Source-Own].parked.Set(p)
@@ -106,6 +108,7 @@ func (b *buffer) charge(p *parked, sign int) {
 	if p.History {
 		b.history.add(p, sign)
 	}
+	b.noteRoom()
 }
 
 // victim returns the highest bundle of the source that has parked most. So one link cannot crowd out the
@@ -151,6 +154,7 @@ func (b *buffer) Used() int64 { return int64(b.all.load() * Room) }
 // SetRoom bounds the buffer to so much of Room, but always leaves enough for a few of the largest bundles.
 func (g *Graph) SetRoom(bytes int64) {
 	g.limit = min(max(float64(bytes)/Room, 1.0/64), 1)
+	g.noteRoom()
 	g.evict()
 }
 

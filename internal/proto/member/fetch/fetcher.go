@@ -308,9 +308,10 @@ func (f *Fetcher) Inside(now mono.Time, from *mesh.Peer, inside frame.Inside) {
 	f.refund(now, w)
 	f.wake(now)
 	f.hold(w, from)
-	// A parked bundle that lacks the message is abridged. It waits for the message, though it may not be watching it yet.
+	// A bundle that lacks the message is abridged. A parked one waits for the message, though it may not be watching it yet. If the
+	// bundle is in the log, the message is a gap that the member seeks.
 	delivered := f.View.Delivered(inside.Bundle)
-	omitted := !delivered && f.View.Holds(inside.Bundle) && !f.View.Encloses(w.id)
+	omitted := f.View.Holds(inside.Bundle) && !f.View.Encloses(w.id) && !f.View.Holds(w.id)
 	switch w.enclosed++; {
 	case !omitted && !f.View.Needs(w.id):
 		f.remove(w)
