@@ -107,6 +107,8 @@ type Config struct {
 
 // Endpoint is a node's end of all its sessions. Its owner calls Flush after each input.
 type Endpoint struct {
+	// helloMadeAt is when a caller last began a handshake.
+	helloMadeAt mono.Time
 	config Config
 	self   identity
 	// Handler, unless nil, makes the node a server. It takes each request, and may keep its body.
