@@ -61,6 +61,9 @@ func (g *Group) settled(now mono.Time) bool { return g.introduced() && now >= g.
 // wantsRoster reports whether the group should ask for contacts, now or after a pause.
 func (g *Group) wantsRoster() bool {
 	r := &g.rendezvous
+	if g.passive {
+		return false
+	}
 	// The eldest needs no anchor. But among many that have left, the others may take minutes to find it.
 	if !g.anchored() || g.links() == 0 && r.othersAwake || g.stranded() {
 		return true

@@ -11,15 +11,18 @@ import (
 // takes nothing until Wake, whatever the node's other groups do.
 func (g *Group) Sleep(now mono.Time) {
 	if !g.asleep && !g.left {
-		g.asleep = true
+		g.asleep, g.passive = true, false
 		g.closeAll(now, byeSleep)
 		g.withdraw()
 		g.detach()
 	}
 }
 
-// Wake ends a Sleep, and dials the neighbours from before it.
+// Wake ends a Sleep or a Listen, and dials the neighbours from before it.
 func (g *Group) Wake(now mono.Time) {
+	if g.passive && !g.left {
+		g.endListening(now)
+	}
 	if g.asleep && !g.left {
 		g.asleep = false
 		g.attach()
