@@ -27,10 +27,10 @@
 //   - Its own messages: send, answers, outbox, author.
 //   - Bundles on their way: carrying, crew, folding, spreading, branches, overload.
 //   - Bundles that come: fetching, member, arrival, parking, progress, read, feeding, thinline, genuine.
-//   - Having all of them: custody, sync, uptodate, witness, notices, history, retention, refills.
+//   - Having all of them: custody, sync, uptodate, silence, witness, notices, history, retention, refills.
 //   - Losses: disk, mending, recovery, appeals, returns.
 //   - Roles: owned, compared.
-//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, deserted, helping, leftover, refusal.
+//   - Keepers, at a phone: fleet, fleetclient, visiting, visited, joinprobe, start, following, sparing, deserted, helping, leftover, refusal.
 //   - Previews: preview, previewedheads, summary, skip, skipbehind.
 //   - At a keeper: keeper, hosting, deposits, rejoining, board, stall, handon, expiredcut, unopened.
 package engine

@@ -75,7 +75,9 @@ func (n *Node) ImportTickets(now mono.Time, stored []byte) {
 }
 
 // sessionsLag is how much later than usual an answer may be read. A session that repeated its packets before then would jam a thin line.
-func (n *Node) sessionsLag() time.Duration { return max(n.scheduler.Lag(), n.line.gate.Delay()) }
+func (n *Node) sessionsLag() time.Duration {
+	return max(n.scheduler.Lag(), n.line.gate.Delay(), n.mesh.Queueing())
+}
 
 func (n *Node) ticketsChanged(urgent bool) {
 	if n.config.OnTickets != nil {
@@ -87,6 +89,9 @@ func (n *Node) sendBare(to netip.AddrPort, packet []byte) { n.send(to, packet, n
 
 // route hands a packet to the sessions or the mesh.
 func (n *Node) route(from netip.AddrPort, packet []byte) {
+	if n.endpoint != nil {
+		n.endpoint.NoteSender(n.now, wire.Unmap(from))
+	}
 	switch {
 	case n.stall.stalled:
 	case n.endpoint != nil && session.Owns(packet):

@@ -73,14 +73,17 @@ func (n *Node) connect(now mono.Time) {
 // placeGroups lets the mesh run for the channels that are to have links, and no others.
 func (n *Node) placeGroups(now mono.Time) {
 	visits := slices.ContainsFunc(n.channels, func(c *Channel) bool { return c.onVisit })
-	if (n.asleep || visits) && !slices.ContainsFunc(n.channels, (*Channel).meshed) {
+	if (n.asleep || visits) && !slices.ContainsFunc(n.channels, func(c *Channel) bool { return c.meshed() || c.listens }) {
 		n.mesh.Sleep(now)
 		return
 	}
 	for _, c := range n.channels {
-		if c.meshed() && !c.barred {
+		switch {
+		case c.listens && !c.barred:
+			c.group.Listen(now)
+		case c.meshed() && !c.barred:
 			c.group.Wake(now)
-		} else {
+		default:
 			c.group.Sleep(now)
 		}
 	}

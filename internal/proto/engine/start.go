@@ -6,9 +6,9 @@ import "time"
 
 // linksToJoin reports whether the member needs links now to end its first join, which takes neighbours unless it has entered through
 // its keepers. A newcomer that wakes catches up through those first. On a bad line, and above all in a tunnel, the traffic of a dozen new links
-// would delay the keepers' answers until the wake is over.
+// would delay the keepers' answers until the wake is over. It also first uploads what it wrote before this wake, which each link would fetch again.
 func (c *Channel) linksToJoin() bool {
-	return c.settings.Joining && (c.client == nil || c.client.Current() && !c.entered || c.client.Refusal() != 0)
+	return c.settings.Joining && (c.client == nil || c.client.Current() && !c.entered && !c.client.UploadsBacklog() || c.client.Refusal() != 0)
 }
 
 func (s *services) ChoosingStart() bool { return (*Channel)(s).choosingStart() }

@@ -4,19 +4,24 @@ import (
 	"time"
 
 	"kestrel.example/skein/internal/base/mono"
+	"kestrel.example/skein/internal/proto/member/fetch"
 	"kestrel.example/skein/internal/proto/member/progress"
 	"kestrel.example/skein/internal/proto/member/reconcile"
 )
 
-// A member that is fed asks its neighbours for nothing. So their word lapses once the feed has been behind for longestFedLag.
-const longestFedLag = 10 * time.Second
+// The neighbours' word lapses once the feed or a fetch has been behind for longestLag, and at that age while the keepers are overdue.
+const longestLag = 10 * time.Second
 
 // freshness is what the app was last told of its connection, and when that was looked at.
 type freshness struct {
 	told     connection
 	lookedAt mono.Time
-	calls    reconcile.Calls
-	pull     progress.Pull
+	// comparedAt is when a round with the neighbours last ended.
+	comparedAt mono.Time
+	calls      reconcile.Calls
+	pull       progress.Pull
+	silence    silence
+	arrears    fetch.Arrears
 }
 
 // connection is what the status says of how the member keeps up, by its neighbours or by its keepers.
@@ -55,8 +60,19 @@ func (c *Channel) measurePull() {
 
 // upToDate reports whether keepers or neighbours keep the member so. The status goes by it.
 func (c *Channel) upToDate() bool {
-	starved := c.fed && c.client.Lag(c.now()) > longestFedLag
-	return c.assuredByKeepers() || c.assuredByNeighbours() && !starved
+	return c.assuredByKeepers() || c.assuredByNeighbours() && !c.wordHasLapsed(c.now())
+}
+
+// wordHasLapsed reports whether the neighbours' silence no longer means that there is no news.
+func (c *Channel) wordHasLapsed(now mono.Time) bool {
+	longAgo := now.Add(-longestLag)
+	switch {
+	case c.fed && c.client.Lag(now) > longestLag: // it asks them for nothing meanwhile
+		return true
+	case c.stream.Works(now):
+		return c.outOfTouch(now)
+	}
+	return c.outOfTouch(now) || c.client.Overdue() && c.freshness.comparedAt < longAgo || c.freshness.arrears.Predate(longAgo)
 }
 
 func (c *Channel) assuredByKeepers() bool {
@@ -91,7 +107,11 @@ func (c *Channel) tellFreshness() {
 		}
 		return
 	}
-	f.lookedAt = c.now()
+	if f.lookedAt = c.now(); c.hosted == nil && !c.stream.Works(c.now()) {
+		f.arrears.Review(c.now(), c.fetcher)
+	} else {
+		f.arrears = fetch.Arrears{}
+	}
 	f.calls.Redo(c.now(), c.syncer, c.assuredByNeighbours)
 	if present := c.connection(); present != f.told {
 		f.told = present

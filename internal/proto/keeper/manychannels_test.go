@@ -61,13 +61,16 @@ type manyChannels struct {
 }
 
 func newManyChannels(t *testing.T, count, lacking int) *manyChannels {
-	w := newWorld(t)
+	return newWorld(t).manyChannels(count, lacking)
+}
+
+func (w *world) manyChannels(count, lacking int, introducers ...netip.AddrPort) *manyChannels {
 	m := &manyChannels{w, w.newNode(), w.newNode(), map[wire.ChannelID]wire.ID{}}
 	pass := w.pass(fleet.Admission{Account: "app"})
 	for _, n := range []*node{m.ann, m.bob} {
 		n.start()
 		for i := range count {
-			n.Join(w.now, engine.Settings{Secret: wire.Secret{byte(i), byte(i >> 8)}.With(wire.Sealed)}, func(c *engine.Channel, err error) { must(c, err) })
+			n.Join(w.now, engine.Settings{Secret: wire.Secret{byte(i), byte(i >> 8)}.With(wire.Sealed), Introducers: introducers}, func(c *engine.Channel, err error) { must(c, err) })
 		}
 		w.within(time.Minute, "the joins", func() bool { return len(n.Channels()) == count })
 		for _, c := range n.Channels() {

@@ -9,7 +9,7 @@
 //
 // Most files have both ends of one kind of call. Read calls.go, client.go, handler.go and poll.go first.
 //
-//   - Catching up: look, watch, reading, gate, fetch, names, refill, verify, contact, unserved.
+//   - Catching up: look, watch, reading, gate, fetch, names, refill, verify, contact, unserved, overdue.
 //   - Between the feed and the mesh: alarm, handoff, needs.
 //   - Storing messages: deposit, receipt, give, holes, uploads, parts, halves, forward.
 //   - Passing on what a keeper cannot store: loans, loancall, loanqueues, borrow, lend.
@@ -98,6 +98,7 @@ type Sessions interface {
 	Call(now mono.Time, call *session.Call)
 	Cancel(call *session.Call)
 	Failing(server session.Server) bool
+	Retry(now mono.Time, server session.Server)
 	Queued(now mono.Time, server session.Server) bool
 	Connected(server session.Server) bool
 	Trip() time.Duration
@@ -222,6 +223,7 @@ type Client struct {
 	recording
 	reporting
 	withholding
+	waitingForWord
 }
 
 // New returns a client of the keepers that a list names.
@@ -260,7 +262,7 @@ func (v *Client) Sleep(now mono.Time) {
 	v.storeGuide()
 	v.hangUp(now)
 	v.leaveGate(now)
-	v.awake, v.current, v.urgent, v.due = false, false, false, mono.Never
+	v.awake, v.current, v.urgent, v.waitingForWord, v.due = false, false, false, waitingForWord{}, mono.Never
 }
 
 func (v *Client) hangUp(now mono.Time) {
@@ -324,6 +326,7 @@ func (v *Client) Tick(now mono.Time) {
 		v.tickReport(now)
 		v.tickWithheld(now)
 		v.tickTurn(now)
+		v.tickOverdue(now)
 		v.lineIsBusy = v.Intake.BringsBacklog(now) || v.Gate.uploads(now)
 	}
 }
@@ -418,7 +421,7 @@ func (v *Client) Refusal() fleet.Refusal {
 
 // ask is call, and passes on the news of a later list.
 func (v *Client) ask(now mono.Time, seat int, k kind, fields []byte, done func(mono.Time, standing, *wire.Reader)) *session.Call {
-	done = v.doubtingOldBans(done)
+	done = v.doubtingBans(seat, done)
 	call := v.call(now, seat, k, fields, func(now mono.Time, s standing, r *wire.Reader) {
 		if done(now, s, r); s.list > v.list.Number {
 			v.member.NewerList(v.keepers[seat])

@@ -105,12 +105,12 @@ func (g *Gate) Idle() bool { return g.inside == 0 && !g.backlogged() }
 
 func (g *Gate) backlogged() bool { return len(g.waiting) > 0 }
 
-// Delay returns how long packets should be taken to wait on the line, while turns run on one that has proved thin.
+// Delay returns how long packets should be taken to wait on the line, while turns or a long upload run on one that has proved thin.
 func (g *Gate) Delay() time.Duration {
-	if g.Place.Width == 0 || g.Idle() {
-		return 0
+	if g.Place.Width > 0 && !g.Idle() || g.uploader != nil && g.uploader.uploads.fillsLine {
+		return thinDelay
 	}
-	return thinDelay
+	return 0
 }
 
 // contended reports whether other channels' turns may explain a slow read.
@@ -199,6 +199,9 @@ func (g *Gate) noteWake(now mono.Time) {
 	}
 }
 
+// forgetSilence gives the keepers the time to answer that they have at a wake.
+func (g *Gate) forgetSilence(now mono.Time) { g.wokeAt, g.silent = now, nil }
+
 // leaveGate precedes the client's sleep, or its end.
 func (v *Client) leaveGate(now mono.Time) {
 	g := v.Gate
@@ -217,8 +220,14 @@ func (v *Client) leaveGate(now mono.Time) {
 // sharesLine reports whether the node's other channels explain why a poll gets nowhere. Links would then only starve the line.
 func (v *Client) sharesLine(p *poll) bool {
 	alive := p.willing(&v.channelCaller) >= fleet.Quorum
+	if v.waitsForLine() && (p.recent || p.heldUp) && !p.answered() && !p.undecidable(&v.channelCaller) {
+		return true
+	}
 	return p.recent && p.refusal() == 0 && (v.othersServed && (alive || !v.knownSilent()) || alive && v.Gate.applies() && v.Gate.Place.Width > 0)
 }
+
+// waitsForLine reports whether the node has many channels, and keepers that work. A call that has no answer then waits behind others.
+func (v *Client) waitsForLine() bool { return v.keepersWork && v.Gate != nil && v.Gate.Many() }
 
 // knownSilent reports whether the keepers that do not answer have let a whole turn pass, and so are not just behind a full line.
 func (v *Client) knownSilent() bool {

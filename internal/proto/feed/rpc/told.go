@@ -44,6 +44,8 @@ type telling struct {
 	toldAbout []link.MemberID
 	// toldUntil is when the member stops waiting for the answers to its first question, or 0 if it does not wait.
 	toldUntil mono.Time
+	// toldReplies counts the last calls that have ended.
+	toldReplies int
 }
 
 func (v *Client) stopTelling() {
@@ -59,7 +61,7 @@ func (v *Client) AwaitsWhoIsTold() bool { return v != nil && v.toldUntil != 0 }
 // AskWhoIsTold asks the keepers which of the given members have the fleet, once in a wake for each member. The same
 // call registers this member, if the member list says that it needs to.
 func (v *Client) AskWhoIsTold(now mono.Time, memberList MemberList, members []link.MemberID, self Registration) {
-	if v.toldUntil > now && v.Queued() && !v.urgent {
+	if v.toldUntil > now && v.Queued() && !v.urgent || v.toldUntil != 0 && v.toldReplies < fleet.Quorum && v.waitsForLine() && now.Sub(v.toldAt) < crowdPatience {
 		v.toldUntil = now.Add(toldTimeout)
 	}
 	if now >= v.toldUntil {
@@ -80,7 +82,7 @@ func (v *Client) AskWhoIsTold(now mono.Time, memberList MemberList, members []li
 		v.toldUntil = now.Add(toldTimeout)
 		v.tickBy(v.toldUntil)
 	}
-	v.toldAbout, v.toldAt = members, max(now, 1)
+	v.toldAbout, v.toldAt, v.toldReplies = members, max(now, 1), 0
 	request := frame.AppendMembers(nil, members)
 	if registers {
 		request = self.append(request)
@@ -90,7 +92,7 @@ func (v *Client) AskWhoIsTold(now mono.Time, memberList MemberList, members []li
 		v.Sessions.Cancel(call)
 		v.toldCalls[seat] = v.call(now, seat, kindTold, request, func(now mono.Time, s standing, rest *wire.Reader) {
 			told := frame.ReadMembers(rest)
-			if s.refusal != 0 || rest.Err() != nil {
+			if v.toldReplies++; s.refusal != 0 || rest.Err() != nil {
 				return
 			}
 			memberList.HaveFleet(now, told)

@@ -51,6 +51,8 @@ type uploads struct {
 	backlogTo uint64
 	// waits is true while another channel has the uplink.
 	waits bool
+	// fillsLine is true while a long page is on its way to a keeper that has answered, on a line on which pages have been slow.
+	fillsLine bool
 }
 
 func (v *Client) resetUploads() {
@@ -139,7 +141,7 @@ func (v *Client) noteReceipt(long bool) {
 
 func (v *Client) tickUploads(now mono.Time) {
 	sends := v.deposit != nil && v.uploading(v.deposit) || v.fill != nil && v.uploading(v.fill)
-	switch {
+	switch v.uploads.fillsLine = sends && v.member.Thin().Up && v.Sessions.Silence(now) < patience; {
 	case sends && v.uploads.since == 0:
 		v.uploads.since = now
 	case sends && now.Sub(v.uploads.since) >= slowPage:

@@ -43,6 +43,7 @@ type watching struct {
 	seenAt  mono.Time
 	summons uint64
 	// follows is true once it has begun to. Unwatched is true if that has long waited for its turn, and until the keepers have answered.
+	// It is also true while the watch is held up.
 	follows, unwatched bool
 	// blind is true for a seat whose last answer to a watch in this wake had no view.
 	blind    [fleet.Seats]bool
@@ -143,7 +144,7 @@ func (v *Client) tickWatch(now mono.Time) {
 			v.tickBy(v.followAt.Add(watchEvery))
 		}
 	default:
-		v.follows, v.unwatched = true, v.unwatched && v.turn.beganAt != 0 && !v.turn.answered
+		v.follows, v.unwatched = true, v.unwatched && v.turn.beganAt != 0 && !v.turn.answered || v.watchIsHeldUp(now)
 		v.abreast = (v.turnedAway || v.streams && v.referral != nil && !v.Follows()) && v.deposit == nil // the mesh would fetch its message alone
 		if v.standsBy() {
 			v.tickBy(now.Add(standbyCheck))
@@ -153,6 +154,11 @@ func (v *Client) tickWatch(now mono.Time) {
 		v.reader.Follow(now, v.keepers[v.followed])
 		v.renewWatch(now)
 	}
+}
+
+// watchIsHeldUp reports whether the line is so full that the watch has not reached its keeper, or that its answer would be long in coming.
+func (v *Client) watchIsHeldUp(now mono.Time) bool {
+	return max(v.watch.Undelivered(now), v.watch.Trip()) >= patience
 }
 
 // renewWatch waits until the member has the heads that the last watch named. A watch says so, and spares it a push of them.
