@@ -107,8 +107,6 @@ type Config struct {
 
 // Endpoint is a node's end of all its sessions. Its owner calls Flush after each input.
 type Endpoint struct {
-	// helloMadeAt is when a caller last began a handshake.
-	helloMadeAt mono.Time
 	config Config
 	self   identity
 	// Handler, unless nil, makes the node a server. It takes each request, and may keep its body.
@@ -137,8 +135,8 @@ type Endpoint struct {
 	unsent int
 	// trip is the round trip that a caller last had, which is the best guess for a new one.
 	trip time.Duration
-	// heardAt is when a server last sent it a packet.
-	heardAt mono.Time
+	// heardAt is when a server last sent it a packet, and helloMadeAt when a caller last began a handshake.
+	heardAt, helloMadeAt mono.Time
 	// busyUntil is until when it takes its servers for busy.
 	busyUntil mono.Time
 	// stall is what SetStall was last told.
