@@ -66,7 +66,7 @@ That phone was slow and not stuck: [its congestion window stayed at the least pa
 
 The two runs differ in their machines and fleets as well as in the build. [The table of phases](where-the-time-goes.md#the-third-whole) says where the time went.
 
-Two tails are not traced. Over 1% of the 4,342 looks at the busy channel ended because the phone fell asleep before it had caught up. The slowest push took 89 s, and one in a thousand took over 9 s.
+Two tails are not traced. Over 1% of the 4,342 looks at the busy channel ended because the phone fell asleep before it had caught up. The slowest push took 89 s, and one in a thousand took over 9 s. By reading, the figure for pushes also counts messages whose author was killed or cut off, which may explain that.
 
 ## What sets the p99
 

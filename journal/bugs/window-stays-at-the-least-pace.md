@@ -5,7 +5,7 @@
   Its record of traffic showed that, and four a second is the least pace of its congestion window.
 - **Cause.** There were two faults, of which we reproduced each. We have no trace of that phone's window, so it is an inference that they were its faults.
   1. *The way in.* When the loss rises, the window is cut to what the last few spans delivered. A span may hold pauses, as when holders are cut off. A few randomly lost cells then cut a window of 50 to under one.
-     In a simulated channel of 300, that happened to 3 of the 90 phones of a partition, just after it healed.
+     In a simulated channel of 300, that happened to 3 of the 90 phones of a partition, just after it healed, and to none on two other seeds. With the fix no window fell under three cells on any of the three.
   2. *The way out.* A window grows only if the server uses its credit promptly. At the least pace the credit waits 0.75 s by the reader's own order, and the allowance for that was a little too short.
      On a simulated line with a round trip of 20 ms, the window then took a minute or more to grow. Nor did it grow while packets were read late, or while another holder was silent.
 - **Fix.** A cut goes at most eight times as far as the lost cells explain. A window under three cells grows whatever the delay and the other holders, since only loss can justify it.
