@@ -57,3 +57,42 @@ func TestARefusalThatALiftedBanHasOvertakenIsNotReported(t *testing.T) {
 		return sam.Kept(id)
 	})
 }
+
+// Bob is cut off from all who know of the ban, so he would give the spammer whatever it asked for.
+func TestABannedPhoneHearsWhyFromTheKeepersBeforeItTurnsToAMember(t *testing.T) {
+	t.Parallel()
+	w := newOwnedWorld(t)
+	bob, spammer := w.enter(w.newNode()), w.enter(w.newNode())
+	w.run(30 * time.Second) // they link, and so learn each other's address
+	spammer.phone.Sleep(w.now)
+	id := bob.keep("secret")
+	w.hold = func(p packet) bool {
+		ofBob, ofSpammer := p.to == bob.phone.addr || p.from == bob.phone.addr, p.to == spammer.phone.addr || p.from == spammer.phone.addr
+		return ofBob != ofSpammer && (ofBob || !session.Owns(p.data)) // the spammer's links to the others are slow
+	}
+	w.setRole(spammer.phone.Key(), record.None)
+	spammer.phone.Wake(w.now)
+	if w.run(30 * time.Second); spammer.Holds(id) || spammer.Role() != record.None {
+		t.Errorf("it holds the message: %v, and has the role %v", spammer.Holds(id), spammer.Role())
+	}
+}
+
+func TestAMemberOfABannedFleetIsNeverToldThatItIsBanned(t *testing.T) {
+	t.Parallel()
+	w := newOwnedWorld(t)
+	bob := w.sleeper()
+	w.setRole(w.list.Fleet, record.None)
+	w.run(5 * time.Second)
+	if err := bob.subscribe("another"); !errors.Is(err, fleet.Dismissed) {
+		t.Errorf("Subscribe gives %v", err)
+	}
+	w.hold = func(p packet) bool { return p.to == bob.phone.addr && !session.Owns(p.data) }
+	bob.phone.Wake(w.now)
+	bob.send("hello")
+	w.within(5*time.Second, "the end of its visits", func() bool {
+		if err := bob.RefusalForApp(); err != nil {
+			t.Fatalf("WaitKept would give %v", err)
+		}
+		return !bob.Visits()
+	})
+}

@@ -81,19 +81,3 @@ func (d *Handler) explainBan(k kind, member wire.Key, refusal fleet.Refusal, fie
 	}
 	return refusal
 }
-
-func (v *Client) doubtingOldBans(done func(mono.Time, standing, *wire.Reader)) func(mono.Time, standing, *wire.Reader) {
-	recordSync := v.member.RecordSync()
-	if recordSync == nil {
-		return done
-	}
-	asked := recordSync.Digest()
-	return func(now mono.Time, s standing, rest *wire.Reader) {
-		if s.refusal == fleet.Barred && recordSync.Digest() != asked {
-			s.refusal = fleet.Opening
-		}
-		done(now, s, rest)
-	}
-}
-
-var _ = (*Client).doubtingBans
