@@ -41,7 +41,7 @@ func (s *Store) Append(b *wire.Bundle) error {
 	s.addHead(b.ID)
 	s.keepWrapper(whole)
 	s.noteStrays(strays)
-	s.noteOvertakers(&h, b, true)
+	s.noteOvertakers(&h, b)
 	// Own messages in a log with no outbox file would look like a lost outbox, so the next commit writes one.
 	if o := &s.outbox; o.Log.Size == 0 && s.holdsOwn(whole) {
 		o.Stale = true

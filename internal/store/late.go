@@ -12,12 +12,7 @@ import (
 
 // isLate reports that of m, which has come in b.
 func (s *Store) isLate(b *wire.Bundle, m *wire.Message) bool {
-	return s.wasPassed(b, m) || s.wasListed(m) || s.Overtaken(b, m)
-}
-
-// wasListed spares a message that follows the whole log, so that a list which is too wide does not mark what is written later.
-func (s *Store) wasListed(m *wire.Message) bool {
-	return s.overtakers.WasListed(m) && slices.ContainsFunc(s.heads, func(head wire.ID) bool { return !slices.Contains(m.Deps, head) })
+	return s.wasPassed(b, m) || s.Overtaken(b, m)
 }
 
 func (s *Store) wasPassed(b *wire.Bundle, m *wire.Message) bool {

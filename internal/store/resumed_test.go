@@ -119,7 +119,7 @@ func TestWhichMessagesAreOvertaken(t *testing.T) {
 		"a known member's, whose dates lag":  {[]*wire.Bundle{read, restoredAt(1000, read.ID), byHal(501, read.ID)}, []bool{false, false, false}},
 		"the same, if she gave him up":       {[]*wire.Bundle{read, gaveUp, byHal(501, read.ID)}, []bool{false, false, true}},
 		"one that was listed":                {[]*wire.Bundle{reply, read, streamed, byHal(0, streamed.ID)}, []bool{false, false, true, false}},
-		"one that follows the list":          {[]*wire.Bundle{reply, byHal(0, reply.ID)}, []bool{false, false}},
+		"one that follows the list":          {[]*wire.Bundle{reply, snapshot, byHal(0, reply.ID)}, []bool{false, false, false}},
 		"a follower's with a slow clock":     {[]*wire.Bundle{restored, slow, byHal(21, slow.ID)}, []bool{false, false, false}},
 		"a snapshot's, at the same height":   {[]*wire.Bundle{snapshot, datedAt(600, root.ID)}, []bool{false, true}},
 		"a snapshot's, higher":               {[]*wire.Bundle{snapshot, read, answer, datedAt(0, answer.ID)}, []bool{false, false, true, true}},
@@ -132,14 +132,45 @@ func TestWhichMessagesAreOvertaken(t *testing.T) {
 	}
 }
 
+// halsStream returns a dated message of Hal's after root, and then some that have no date.
+func halsStream(root *wire.Bundle, count int) []*wire.Bundle {
+	bundles := []*wire.Bundle{byHal(500, root.ID)}
+	for range count - 1 {
+		bundles = append(bundles, byHal(0, bundles[len(bundles)-1].ID))
+	}
+	return bundles
+}
+
 func TestAForgottenStreamIsMarkedToItsEnd(t *testing.T) {
 	t.Parallel()
 	root := datedAt(10)
-	bundles := []*wire.Bundle{root, restoredAt(1000, root.ID), byHal(500, root.ID)}
-	for range 2 * maxWalk {
-		bundles = append(bundles, byHal(0, bundles[len(bundles)-1].ID))
+	got := logAcrossStarts(t, false, slices.Concat([]*wire.Bundle{root, restoredAt(1000, root.ID)}, halsStream(root, 1000))...)
+	same(t, "marks", got[2:], slices.Repeat([]bool{true}, 1000))
+}
+
+func TestAForgottenMessageIsMarkedAfterALongChatOfOthers(t *testing.T) {
+	t.Parallel()
+	root := datedAt(10)
+	chat := halsStream(root, maxWalk+2)
+	for name, c := range map[string]struct {
+		overtaker *wire.Bundle
+		lines     int
+		date      uint64
+	}{
+		"a snapshot's":               {datedAt(1000, root.ID), 1000, 600},
+		"a snapshot's, with no date": {datedAt(1000, root.ID), 1000, 0},
+		"beyond any walk":            {resumedAt(1000, root.ID), len(chat), 600},
+	} {
+		s := open(t, memdisk.New(), 1)
+		forgotten := datedAt(c.date, chat[c.lines-1].ID)
+		for _, b := range slices.Concat([]*wire.Bundle{root, c.overtaker}, chat[:c.lines], []*wire.Bundle{forgotten}) {
+			must(t, s.Append(b))
+		}
+		must(t, s.Flush())
+		if e, err := s.Entry(forgotten.ID); err != nil || !e.Late {
+			t.Errorf("%s is unmarked: %v", name, err)
+		}
 	}
-	same(t, "marks", logAcrossStarts(t, false, bundles...)[2:], slices.Repeat([]bool{true}, len(bundles)-2))
 }
 
 func TestANewMessageIsNotMarkedForBeingPackedUnderALateOne(t *testing.T) {

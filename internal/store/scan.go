@@ -47,7 +47,7 @@ func (c *scanner) run() error {
 		if c.live {
 			if b != nil {
 				c.store.heads = uncovered(c.store.heads, b, h.Skips)
-				c.store.noteOvertakers(&h, b, false)
+				c.store.noteOvertakers(&h, b)
 			}
 			c.store.addHead(h.ID)
 		}

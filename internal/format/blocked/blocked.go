@@ -15,8 +15,8 @@ import (
 const extension = wire.ExtensionType(6)
 
 const (
-	// maxSpans keeps the extension under 140 bytes.
-	maxSpans = 8
+	// maxSpans keeps the extension under 230 bytes, so that it fits beside the others.
+	maxSpans = 14
 	// maxWidth is more heights than a member parks. It keeps one message from marking all that are ever written.
 	maxWidth = 1 << 16
 )

@@ -31,7 +31,7 @@ func TestAnyNumberOfWritersFits(t *testing.T) {
 		messages = append(messages, by(byte(1+i), wire.MaxHeight-uint64(300*i)))
 	}
 	spans := With(nil, messages)
-	if size := len(Add(nil, spans)); size >= 140 || slices.ContainsFunc(messages, func(m *wire.Message) bool { return !covered(spans, m) }) {
+	if size := len(Add(nil, spans)); size >= 230 || slices.ContainsFunc(messages, func(m *wire.Message) bool { return !covered(spans, m) }) {
 		t.Errorf("%d bytes of spans %v", size, spans)
 	}
 }

@@ -14,8 +14,24 @@ import (
 // overtaken a new one in either way. The store then looks whether the new one follows them. An author can also write ahead of a blocked
 // message that it was shown, and then names it.
 
-// These bound the file at about 45 KB.
+// These bound the file at about 50 KB.
 const maxResumptions, maxEnds, maxSpans = 256, 256, 256
+
+// fewEnds is up to how many writers a log looks into each message that begins a stream. In a crowd that would be most of them.
+const fewEnds = 64
+
+// Suspect is a logged message that may have overtaken a new one.
+type Suspect struct {
+	ID wire.ID
+	// Likely says to take that for granted, if the log cannot show whether the new one follows it.
+	Likely bool
+}
+
+// listing is a span of blocked messages, and the message that has named it.
+type listing struct {
+	blocked.Span
+	by wire.ID
+}
 
 // resumption is a device's first message since a loss.
 type resumption struct {
@@ -40,9 +56,10 @@ type chainEnd struct {
 	date  uint64
 	// inOrder is the index of the last entry that is not late. No resumption before that has forgotten the later ones.
 	inOrder uint64
-	// late is the index of the last overtaken entry, height its height, and by the message that overtook it.
-	late, height uint64
-	by           wire.ID
+	// streams is true if that entry has no date.
+	streams bool
+	// late is the index of the last late entry.
+	late uint64
 }
 
 func (e chainEnd) endsLate() bool { return e.late > e.inOrder }
@@ -58,23 +75,30 @@ type Overtakers struct {
 	widest resume.Restore
 	ends   map[wire.Chain]chainEnd
 	// spans holds the blocked messages that authors have been shown, oldest first, and spansTop is the greatest height among them.
-	spans    []blocked.Span
+	spans    []listing
 	spansTop uint64
 	filing
 }
 
 // Suspects returns the logged messages that were written after m, or may have been, unless m follows them.
-func (o *Overtakers) Suspects(m *wire.Message) (ids []wire.ID) {
+func (o *Overtakers) Suspects(m *wire.Message) (suspects []Suspect) {
+	if m.ID.Height <= o.spansTop {
+		for _, s := range o.spans {
+			if s.Covers(m) {
+				suspects = append(suspects, Suspect{s.by, true})
+			}
+		}
+	}
 	if m.Format1 { // all its folders have one mark
-		return nil
+		return suspects
 	}
 	end, own := o.ends[m.Chain()], o.by[m.Author]
 	resumed := slices.IndexFunc(own, func(r *resumption) bool { return r.mark == m.Mark() })
-	if end.mayForkAt(m, resumed >= 0) {
-		ids = append(ids, end.dated)
+	if end.mayForkAt(m, resumed >= 0 || !end.streams && len(o.ends) <= fewEnds) {
+		suspects = append(suspects, Suspect{end.dated, resumed >= 0 && m.Date < min(end.date, own[resumed].date)})
 	}
 	if len(own) == 0 && !end.mayBeForgotten(m, o.widest) {
-		return ids
+		return suspects
 	}
 	notice, resumes := resume.Of(m)
 	if resumed >= 0 {
@@ -83,11 +107,11 @@ func (o *Overtakers) Suspects(m *wire.Message) (ids []wire.ID) {
 		notice.Device = m.Mark()
 	}
 	for _, r := range slices.Backward(o.resumptions) {
-		if r.index > end.inOrder && (r.mayForget(m, notice.Device, resumes) || end.mayBeForgotten(m, r.Restore)) {
-			ids = append(ids, r.id)
+		if mayForget := r.mayForget(m, notice.Device, resumes); r.index > end.inOrder && (mayForget || end.mayBeForgotten(m, r.Restore)) {
+			suspects = append(suspects, Suspect{r.id, mayForget && m.Date < r.date})
 		}
 	}
-	return ids
+	return suspects
 }
 
 // mayBeForgotten reports whether a restored device may have read m. Unless it gave up, it has got back all that was written by the
@@ -96,18 +120,12 @@ func (e chainEnd) mayBeForgotten(m *wire.Message, r resume.Restore) bool {
 	return r.At != 0 && (r.GaveUp || e.inOrder == 0) && (m.Date == 0 && e.endsLate() || m.Date != 0 && m.Date < r.At)
 }
 
-// mayForkAt reports whether m may be on an older branch of the chain. A device that has resumed dates all that it writes.
-func (e chainEnd) mayForkAt(m *wire.Message, hasResumed bool) bool {
+// mayForkAt reports whether m may be on an older branch of the chain. DoubtsStream says to suspect any message that has no date.
+func (e chainEnd) mayForkAt(m *wire.Message, doubtsStream bool) bool {
 	if m.Date != 0 || e.date == 0 {
 		return m.Date < e.date
 	}
-	return hasResumed || m.ID.Height <= e.dated.Height || e.endsLate()
-}
-
-// HasOvertaken reports whether id is known to have overtaken m, or a later message of its chain.
-func (o *Overtakers) HasOvertaken(id wire.ID, m *wire.Message) bool {
-	end := o.ends[m.Chain()]
-	return end.by == id && m.ID.Height <= end.height
+	return doubtsStream || m.ID.Height <= e.dated.Height || e.endsLate()
 }
 
 // Note takes the entry at an index. A start notes the unsealed entries again.
@@ -116,22 +134,19 @@ func (o *Overtakers) Note(m *wire.Message, index uint64, late bool) {
 		o.add(&resumption{notice, m.Author, m.Mark(), m.ID, m.Date, index})
 	}
 	for _, s := range blocked.Of(m) {
-		o.addSpan(s)
+		o.addSpan(listing{s, m.ID})
 	}
 	end, known := o.ends[m.Chain()]
-	if late || m.Format1 || m.Date == 0 && !known && len(o.by[m.Author]) == 0 {
+	switch {
+	case m.Format1 || !late && m.Date == 0 && !known && len(o.by[m.Author]) == 0:
 		return
+	case late:
+		end.late = index
+	case m.Date == 0:
+		end.inOrder, end.streams = index, true
+	default:
+		end.inOrder, end.streams, end.dated, end.date = index, false, m.ID, m.Date
 	}
-	if end.inOrder = index; m.Date != 0 {
-		end.dated, end.date = m.ID, m.Date
-	}
-	o.setEnd(m.Chain(), end)
-}
-
-// NoteOvertaken says which message has overtaken the entry at an index.
-func (o *Overtakers) NoteOvertaken(m *wire.Message, index uint64, by wire.ID) {
-	end := o.ends[m.Chain()]
-	end.late, end.height, end.by, o.unwritten = index, m.ID.Height, by, true
 	o.setEnd(m.Chain(), end)
 }
 
@@ -157,16 +172,11 @@ func (o *Overtakers) group() {
 	}
 }
 
-func (o *Overtakers) addSpan(latest blocked.Span) {
-	if !slices.ContainsFunc(o.spans, func(s blocked.Span) bool { return s.Contains(latest) }) {
-		others := slices.DeleteFunc(o.spans, latest.Contains)
+func (o *Overtakers) addSpan(latest listing) {
+	if !slices.ContainsFunc(o.spans, func(s listing) bool { return s.Contains(latest.Span) }) {
+		others := slices.DeleteFunc(o.spans, func(s listing) bool { return latest.Contains(s.Span) })
 		o.spans, o.spansTop, o.unwritten = append(others[max(0, len(others)+1-maxSpans):], latest), max(o.spansTop, latest.High), true
 	}
-}
-
-// WasListed reports whether the author of a logged message had been shown m while it was blocked.
-func (o *Overtakers) WasListed(m *wire.Message) bool {
-	return m.ID.Height <= o.spansTop && slices.ContainsFunc(o.spans, func(s blocked.Span) bool { return s.Covers(m) })
 }
 
 // setEnd drops the quarter of the chains that have been silent for longest, if there are too many.

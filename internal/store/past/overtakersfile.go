@@ -17,7 +17,8 @@ import (
 //
 //	file        segment | count, resumptions | count, ends | count, spans
 //	resumption  author[32] | mark[2] | notice | ID | date | index
-//	end         chain[16] | date | ID, unless the date is 0 | index in order | late index | height and ID, unless that is 0
+//	end         chain[16] | date | ID, unless the date is 0 | 2 * index in order + streams | late index
+//	span        a blocked.Span | ID
 const OvertakersName = "overtakers"
 
 // filing says when the file must be written. A start reads the unsealed segments, so the ends of chains can wait until a segment is closed.
@@ -40,13 +41,15 @@ func (o *Overtakers) Data() []byte {
 		if data = binary.AppendUvarint(append(data, chain[:]...), e.date); e.date != 0 {
 			data = wire.AppendID(data, e.dated)
 		}
-		if data = binary.AppendUvarint(binary.AppendUvarint(data, e.inOrder), e.late); e.late != 0 {
-			data = wire.AppendID(binary.AppendUvarint(data, e.height), e.by)
+		flagged := 2 * e.inOrder
+		if e.streams {
+			flagged++
 		}
+		data = binary.AppendUvarint(binary.AppendUvarint(data, flagged), e.late)
 	}
 	data = binary.AppendUvarint(data, uint64(len(o.spans)))
 	for _, s := range o.spans {
-		data = s.Append(data)
+		data = wire.AppendID(s.Append(data), s.by)
 	}
 	return data
 }
@@ -75,13 +78,12 @@ func (o *Overtakers) Load(d framed.Dir, names []string) error {
 		if e.date = in.Uvarint(); e.date != 0 {
 			e.dated = in.ID()
 		}
-		if e.inOrder, e.late = in.Uvarint(), in.Uvarint(); e.late != 0 {
-			e.height, e.by = in.Height(), in.ID()
-		}
+		flagged := in.Uvarint()
+		e.inOrder, e.streams, e.late = flagged/2, flagged%2 == 1, in.Uvarint()
 		o.ends[chain] = e
 	}
 	for range in.Count(maxSpans) {
-		o.addSpan(blocked.Read(&in))
+		o.addSpan(listing{blocked.Read(&in), in.ID()})
 	}
 	o.unwritten = false
 	return err
@@ -90,7 +92,7 @@ func (o *Overtakers) Load(d framed.Dir, names []string) error {
 // OvertakersJob is the part of a commit that writes the file. Its failure loses no message, and does not fail the commit.
 type OvertakersJob struct {
 	data []byte
-	// owed is true until it has written a resumption, a span or an overtaken message, if there is a new one.
+	// owed is true until it has written a resumption or a span, if there is a new one.
 	owed bool
 }
 

@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""In an owned channel Ann writes 12 lines that only Hal gets, is restored, gives up waiting for Hal, and writes again. Cy redacts that one post.
+Dee, who was switched off, comes back and reads a further line of Ann. Hal returns.
+Right (docs/promises.md: no log has A after B, unless A is marked Late): Dee gets the 12 lines marked. With `control` nothing is redacted."""
+import os, sys
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../promises"))
+from backups import *
+
+
+def case(net):
+    control = "control" in sys.argv
+    cy = Node(net).start().create(owner_key="5a" * 32)
+    ann, hal, dee = (Node(net).start().join(cy) for _ in range(3))
+    linked(everybody := [cy, ann, hal, dee]), chatter(ann, 3, readers=everybody), [n.ok("POST", "/sync") for n in everybody], sleep(3)
+    tar = backup(ann)
+    cy.kill(), dee.kill()
+    forgotten = [ann.send(f"pay {i}") for i in range(12) if not sleep(0.2)]
+    assert until(lambda: hal.has(forgotten[-1]), 30), "Hal did not get the lines"
+    ann.kill(), hal.kill(), cy.start(), restore(ann, tar, cy.channel), sleep(8), ann.ok("POST", "/give-up")
+    assert (first := until(lambda: (r := ann.post("hello from my new phone", "first")[1]).get("id") and r, 90)) and until(lambda: cy.has(first["id"]), 30)
+    control or cy.ok("POST", "/redactions", {"posts": [first["post"]]})
+    sleep(5), dee.start().ok("POST", "/sync", timeout=40)
+    later = ann.send("cancel all that")
+    assert until(lambda: dee.has(later), 30), "Dee did not get the follow-up"
+    hal.start()
+    assert until(lambda: cy.has(forgotten[-1]), 120), "the forgotten lines did not come back"
+    until(lambda: dee.has(forgotten[-1]), 40)
+    unmarked = [sum(m.get("id") in forgotten and not m.get("late") for m in n.log()) for n in (cy, dee)]
+    return not any(unmarked), f"after the follow-up, Cy and Dee have {unmarked} of Ann's 12 earlier lines with no mark"
+
+
+launch(case, 400)
