@@ -57,3 +57,7 @@ A backward page first asked whether its newest message was in memory, and so rea
 
 A lookup by ID, a read of an index, a read for a neighbour, the part of a batch that lies in a second segment, a rename and a long write.
 The protocol makes most of those in the middle of a step. All channels then wait, and the status names the disk.
+
+We tried the first of those the way that pages are read ([patch](patches/lookup-ahead.patch)). Beside a lookup that hung for 3 s, a send in another channel then took 1 ms (real nodes, a disk in memory, one run).
+It was left out. It would pass the one test of this bug and leave the bug: the lookup's own read of the index still runs under the mutex, as do all the others in that list.
+And the test of the status during a stall uses the same lookup to cause one, so it would need another trigger first.

@@ -18,24 +18,26 @@ A missing mark tells the app something false, while a needless one only says tha
 
 ## The rule
 
-`past.Overtakers` picks the logged messages that may have overtaken a new one. The store then walks the new one's ancestors, for at most 512 bundles, and marks it unless it follows them. The walk is what allows a rule with no clock:
-a suspect that is wrong costs a few reads and no mark. Once a chain has an entry in order, its later ones are no suspects, so ordinary traffic never walks.
+`past.Overtakers` picks the logged messages that may have overtaken a new one. The store then walks the new one's ancestors, and marks it unless it follows them. The walk is what allows a rule with no clock:
+a suspect that is wrong costs a few reads and no mark. Once a chain has an entry in order, its later ones are no suspects, so ordinary traffic seldom walks. Walks may read 16,384 small bundles at once, and four for each record that is logged.
+Past that the dates decide for a device's own messages, and others stay unmarked.
 
 | Suspect | Clock |
 | --- | --- |
 | The device's resumption, if the new message has another of its marks | None. Only two resumptions are told apart by their dates. |
-| The last dated message of the same chain, if the new one is dated earlier | Yes |
+| The last dated message of the same chain, if the new one is dated earlier, or is the first with no date in a log of up to 64 writers | Yes |
 | A restored device's resumption, if the new message is dated before the restore, and its chain is new to the log or the device gave up waiting | Yes |
 
 ## What lost
 
-The counts are simulated.
+The counts are simulated, unless marked.
 
 | Option | What happened |
 | --- | --- |
 | Mark each other member's message that is dated before the restore | The dates of a burst lag behind the clock, so a member that kept chatting had its live messages marked. Drawn seed 910000 showed that. Hence the test for a chain that is new to the log. |
 | No dates between two resumptions | The newer one was marked at members that had both in the right order. Two existing stories failed. |
 | Mark both branches of a chain that has resumed | 34 of the 200 runs of `TestDrawnRetries` marked a new message that came in order. Without it 7 do. |
+| A walk of at most 512 bundles, with no mark past that | A tester found that a forgotten message behind 700 lines of another member lost the mark that it had had (real). |
 | "All its deps are marked or older", with no walk (on paper) | One marked resumption makes every later message marked, for good. |
 | Each first message after a start says that it may be a snapshot (on paper) | Nearly every message of a phone would, and each reader would write a file for it. |
 
@@ -51,7 +53,7 @@ Each of these could be marked only together with ordinary messages, which is why
 | Another member's message, if the restored phone's clock is behind its date | The first message of every later newcomer that writes before its first `Sync` |
 | A device's own, if a snapshot's clock is behind, or the forgotten message itself began an earlier recovery | The new messages of every snapshot, at each member that has the forgotten ones |
 | Another member's message after disk damage, or in a channel of over 48, since the node has then asked only its neighbours | All that sleepers had written offline |
-| A stream's messages that have no date, unless an earlier one of that chain is marked | Every message in flight |
+| Another member's messages that have no date, unless an earlier one of that chain is marked, and a snapshot's own in a crowd or in the middle of a stream | Every message in flight |
 
 **Cost.** A lookup in a map for each message that is logged, and up to 256 rows in memory for each channel. One more small file is written when a segment closes. A device that has recovered adds 4 to 11 bytes to its messages for 30 days.
 The time that this takes was not measured. A member that has given nothing up can now see the mark on a message that was only concurrent with a restored phone's.

@@ -9,3 +9,6 @@
 - **Cost.** The case's 16 MB take 862 unsent messages. On a full disk, saved messages may again rest on one record of the log.
 - **What is left.** If a carrier packs the backlog behind others' messages for which the disk has no room, it still waits for room. That is from reading, and was not run.
 - **Not built.** Deleting the outbox's spare frees about enough, but takes a copy of messages that may be nowhere else.
+- **Tried later, for a program that takes every freed block** ([patch](../patches/padded-log.patch)). `Save` pads the log with zeros, which the message's record overwrites, so no block is ever freed. That passes
+  `TestSavedMessagesBesideAProgramThatWinsAllFreedRoom`, but is no fix (simulated). A start cuts the padding off, so 20 of 20 messages stayed unconfirmed, and it took the zeros for damage, which begins a needless recovery.
+  Under a byte limit the segment closes with its padding in it, and 16 of 20 stayed. Padding that outlasts both needs a new format of the log. The test is still expected to fail.
