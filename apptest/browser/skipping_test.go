@@ -166,8 +166,11 @@ func TestAReplyToAPreviewedMessageIsShownOnce(t *testing.T) {
 	b.shows("#pending p", "an answer")
 	// On loopback the log would have the answer at once. So the node is made to say, as it does in a catch-up, that it is still pending.
 	pending := Must(json.Marshal(l.call("GET "+l.path+"/pending", "")))
-	eval[bool](b, `{ const real = fetch; fetch = async (url, ...rest) =>
-		url.includes("/pending") ? Response.json(%s) : /\/messages\/\d/.test(url) ? Response.json({ state: "saved" }) : real(url, ...rest); true }`, pending)
+	eval[bool](b, `{ const real = fetch, replies = { "/pending": %s, "/messages?": { messages: [] }, "/messages/": { state: "saved" } };
+		fetch = async (url, ...rest) => {
+			const path = Object.keys(replies).find((path) => url.includes(path));
+			return path ? Response.json(replies[path]) : real(url, ...rest);
+		}; true }`, pending)
 	l.call("POST "+l.path+"/resume", "")
 	b.shows("#preview-log article:last-child p", "an answer")
 	b.shows("#pending p", "")
