@@ -4,7 +4,6 @@ package files
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -12,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/skein/internal/net/tcpqueue"
 	"kestrel.example/skein/internal/net/udp"
 )
 
@@ -76,13 +76,9 @@ func (l *tcpLine) dialling(_, peer string) {
 }
 
 func (l *tcpLine) connected(got httptrace.GotConnInfo) {
-	conn := got.Conn
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp := tcpqueue.Under(got.Conn); tcp != nil {
 		l.conn, l.peer, l.source = tcp, tcp.RemoteAddr().String(), hostOf(tcp.LocalAddr())
 	}
 }
@@ -92,7 +88,7 @@ func (l *tcpLine) moved() bool {
 	defer l.mu.Unlock()
 	before := l.unsent
 	if l.conn != nil {
-		l.unsent = unacknowledged(l.conn)
+		l.unsent = tcpqueue.Unacknowledged(l.conn)
 	}
 	return l.unsent < before // other requests add to the queue of a dead connection too
 }
@@ -123,12 +119,4 @@ func (l *tcpLine) hangUp() {
 		l.conn.Close()
 	}
 	l.client.CloseIdleConnections()
-}
-
-// unacknowledged returns the bytes that the kernel holds for a peer, or 0 if it does not say. Android's takes half a megabyte at once.
-func unacknowledged(conn *net.TCPConn) (bytes int) {
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { bytes, _ = queued(fd) })
-	}
-	return bytes
 }

@@ -4,6 +4,7 @@
 package tunnel
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel.example/skein/internal/format/hosts"
+	"kestrel.example/skein/internal/net/tcpqueue"
 	"kestrel.example/skein/internal/net/websock"
 )
 
@@ -91,7 +93,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer leave()
-	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{websock.Protocol}, OriginPatterns: s.limits.Origins})
+	taker := &hijacker{ResponseWriter: w}
+	socket, err := websocket.Accept(taker, r, &websocket.AcceptOptions{Subprotocols: []string{websock.Protocol}, OriginPatterns: s.limits.Origins})
 	if err != nil {
 		return // Accept has answered
 	}
@@ -100,7 +103,21 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_ = socket.Close(websocket.StatusTryAgainLater, "the server has no port left") // the member may have gone
 		return
 	}
-	newPort(s, member, websock.New(socket), conn).run(r.Context())
+	stream := websock.New(socket)
+	stream.Shape(func() int { return tcpqueue.Unacknowledged(taker.line) })
+	newPort(s, member, stream, conn).run(r.Context())
+}
+
+// hijacker notes the connection that a WebSocket takes over.
+type hijacker struct {
+	http.ResponseWriter
+	line *net.TCPConn
+}
+
+func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	h.line = tcpqueue.Under(conn)
+	return conn, buffers, err
 }
 
 func peerOf(r *http.Request) netip.Addr {

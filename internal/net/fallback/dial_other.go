@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"strings"
@@ -20,6 +21,7 @@ import (
 
 	"kestrel.example/skein/internal/format/hosts"
 	"kestrel.example/skein/internal/format/wire"
+	"kestrel.example/skein/internal/net/tcpqueue"
 	"kestrel.example/skein/internal/net/websock"
 )
 
@@ -44,6 +46,8 @@ func (w *Way) dial(ctx context.Context, server Server) (*stream, error) {
 	}
 	defer transport.CloseIdleConnections()
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	var line *net.TCPConn
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { line = tcpqueue.Under(got.Conn) }})
 	socket, response, err := websocket.Dial(ctx, server.url()+websock.Path, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{websock.Protocol}})
 	if err != nil {
 		if err = cause(err, response); proxy != nil {
@@ -52,6 +56,7 @@ func (w *Way) dial(ctx context.Context, server Server) (*stream, error) {
 		return nil, err
 	}
 	s := &stream{url: server.url(), conn: websock.New(socket), took: time.Since(began)}
+	s.conn.Shape(func() int { return tcpqueue.Unacknowledged(line) })
 	s.named = server.Key == (wire.Key{}) || w.verify(server, *response.TLS) == nil
 	w.start(s)
 	return s, nil

@@ -68,6 +68,27 @@ func (all needs) met(ways ...answers) bool {
 	return !slices.ContainsFunc(all, func(n Need) bool { return n.service(ways...) < fully })
 }
 
+// widen counts a keeper's short answer as a wide one if a sibling has given that, and reports whether it has added any.
+// The network then passes long packets, and a line that is merely full drops them first.
+func (all needs) widen(short, wide answers) bool {
+	before := len(wide)
+	for _, n := range all {
+		var addrs []netip.AddrPort
+		for _, keeper := range n.Keepers {
+			addrs = append(addrs, keeper.Addrs...)
+		}
+		for _, addr := range addrs {
+			vouches := func(other netip.AddrPort) bool {
+				return wide[other] && hosts.ScopeOf(other.Addr()) == hosts.ScopeOf(addr.Addr())
+			}
+			if short[addr] && slices.ContainsFunc(addrs, vouches) {
+				wide.add(addr)
+			}
+		}
+	}
+	return len(wide) > before
+}
+
 // gainBy reports whether a further way serves any better than some others do.
 func (all needs) gainBy(further answers, ways ...answers) bool {
 	return slices.ContainsFunc(all, func(n Need) bool { return n.service(append(ways, further)...) > n.service(ways...) })

@@ -76,6 +76,8 @@ func (w *Way) search(ctx context.Context, servers []Server) bool {
 			servers, _ = w.servers()
 			if w.probeUDP(servers); len(pauses) > 0 {
 				probe, pauses = time.After(pauses[0]), pauses[1:]
+			} else if w.holds(func() bool { return len(w.short) > 0 }) { // the servers are not overloaded, but the line may be
+				probe = time.After(8 * probeEvery)
 			}
 		case <-dial:
 			if all == 0 {

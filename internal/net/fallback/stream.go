@@ -15,8 +15,12 @@ import (
 	"kestrel.example/skein/internal/net/websock"
 )
 
-// closeGrace is how long a tunnel has to pass on a node's goodbyes.
-const closeGrace = 300 * time.Millisecond
+const (
+	// closeGrace is how long a tunnel has to pass on a node's goodbyes.
+	closeGrace = 300 * time.Millisecond
+	// longestProof bounds the wait for probes that are queued behind other packets.
+	longestProof = 20 * time.Second
+)
 
 var errMute = errors.New("the tunnel opens, but no introducer or keeper answers through it")
 
@@ -31,7 +35,11 @@ type stream struct {
 	named bool
 	// answers holds the servers that have answered through it, and fresh those since the last proof began. The way's mutex guards both.
 	answers, fresh answers
-	stop           context.CancelFunc
+	// A proof's patience runs from queuedAt. While servers are heard and no probe has been answered, which echoed tells, the
+	// probes are only waiting on a full line, so that time moves on. The mutex guards these too.
+	queuedAt time.Time
+	echoed   bool
+	stop     context.CancelFunc
 	// ended is closed once err says why.
 	ended chan struct{}
 	err   error
@@ -69,6 +77,9 @@ func (w *Way) receive(s *stream, from netip.AddrPort, packet []byte) {
 	if fromServer(packet) || fleet.IsInquiry(packet) {
 		s.answers.add(from)
 		s.fresh.add(from)
+		if !s.echoed {
+			s.queuedAt, s.echoed = time.Now(), w.token.answeredBy(packet)
+		}
 	}
 	w.mu.Unlock()
 	if s.answered.raise(); inUse && !w.token.answeredBy(packet) {
@@ -87,7 +98,10 @@ func (w *Way) resolved(s *stream, text string) {
 // prove probes the servers through s until a packet comes out of it and a test holds, which runs under the mutex.
 // It has the names looked up that the node is unsure of.
 func (w *Way) prove(ctx context.Context, s *stream, enough func() bool) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, streamPatience+s.took, errMute)
+	w.mu.Lock()
+	s.queuedAt, s.echoed = time.Now(), false
+	w.mu.Unlock()
+	ctx, cancel := context.WithTimeoutCause(ctx, longestProof, errMute)
 	defer cancel()
 	s.answered.clear()
 	servers, _ := w.servers()
@@ -107,6 +121,9 @@ func (w *Way) prove(ctx context.Context, s *stream, enough func() bool) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-probe:
+			if w.holds(func() bool { return time.Since(s.queuedAt) > streamPatience+s.took }) {
+				return errMute
+			}
 			w.probeThrough(s)
 			probe = time.After(probeEvery)
 		}

@@ -162,6 +162,9 @@ func (w *Way) Heard(from netip.AddrPort, packet []byte) {
 	} else if wide {
 		w.wide.add(from)
 	}
+	if short || wide {
+		wide = w.needs.widen(w.short, w.wide) || wide
+	}
 	switch {
 	case w.current == nil:
 		if w.silence.heard(packet); wide && w.needs.met(w.wide) || w.failure != nil && !short && fromServer(packet) {

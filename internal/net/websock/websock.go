@@ -12,7 +12,9 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
 	"golang.org/x/sync/errgroup"
@@ -25,8 +27,12 @@ const (
 	Path, Protocol = "/skein", "skein.5"
 	// MaxPacket is the longest packet that a stream carries, in bytes.
 	MaxPacket = 1400
-	// maxQueue bounds the bytes that wait for a stream, and so a message. It holds a page of a catch-up.
+	// maxQueue bounds the bytes that wait for a stream, and a message that is read. It holds a page of a catch-up.
 	maxQueue = 128 << 10
+	// maxMessage bounds a message that is written, since the other end passes no packet on until it has all of that.
+	maxMessage = 3 << 10
+	// maxWait is how long packets may wait for a line that is full. By then their senders have repeated those that matter.
+	maxWait = time.Second
 )
 
 // Socket is the part of a [websocket.Conn] that a Conn uses.
@@ -43,10 +49,19 @@ type Socket interface {
 type Conn struct {
 	socket Socket
 	filled chan struct{}
+	// flight is nil unless the Conn is shaped. Only the writer uses it.
+	flight *flight
 
 	mu      sync.Mutex // guards all below
-	queue   []byte
+	queue   []batch
+	queued  int
 	closing bool
+}
+
+// batch is the packets of one message.
+type batch struct {
+	packets []byte
+	since   time.Time
 }
 
 // Handler takes what a Conn reads.
@@ -64,6 +79,12 @@ func New(socket Socket) *Conn {
 	return &Conn{socket: socket, filled: make(chan struct{}, 1)}
 }
 
+// Shape makes the stream act like a line that drops packets when it is full, which is what their senders expect.
+// unacknowledged returns the bytes that TCP holds for the other end. Call it before Run.
+func (c *Conn) Shape(unacknowledged func() int) {
+	c.flight = &flight{unacknowledged: unacknowledged, window: firstWindow}
+}
+
 // Bound keeps the system from queueing megabytes behind a stream that blocks.
 func Bound(conn net.Conn) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
@@ -75,11 +96,17 @@ func Bound(conn net.Conn) {
 func (c *Conn) Send(addr netip.AddrPort, packet []byte) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	queue := binary.AppendUvarint(wire.AppendAddr(c.queue, addr), uint64(len(packet)))
-	if len(queue)+len(packet) > maxQueue || len(packet) > MaxPacket || !addr.IsValid() {
+	var room [32]byte
+	header := binary.AppendUvarint(wire.AppendAddr(room[:0], addr), uint64(len(packet)))
+	size := len(header) + len(packet)
+	if c.queued+size > maxQueue || len(packet) > MaxPacket || !addr.IsValid() {
 		return false
 	}
-	c.queue = append(queue, packet...)
+	if len(c.queue) == 0 || len(c.queue[len(c.queue)-1].packets)+size > maxMessage {
+		c.queue = append(c.queue, batch{since: time.Now()})
+	}
+	last := &c.queue[len(c.queue)-1]
+	last.packets, c.queued = append(append(last.packets, header...), packet...), c.queued+size
 	c.wake()
 	return true
 }
@@ -117,28 +144,51 @@ func (c *Conn) Run(ctx context.Context, h Handler) error {
 }
 
 func (c *Conn) write(ctx context.Context, h Handler) error {
-	for message := []byte(nil); ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-c.filled:
-		}
-		c.mu.Lock()
-		message, c.queue = c.queue, message[:0]
-		closing := c.closing
-		c.mu.Unlock()
-		if len(message) > 0 {
-			if err := h.Pace(ctx, len(message)); err != nil {
-				return err
-			}
-			if err := c.socket.Write(ctx, websocket.MessageBinary, message); err != nil {
-				return err
-			}
-		}
-		if closing {
+	for {
+		var err error
+		switch next, closing := c.next(); {
+		case next.packets != nil:
+			err = c.writeBatch(ctx, h, next)
+		case closing:
 			return c.socket.Close(websocket.StatusNormalClosure, "")
+		default:
+			select {
+			case <-ctx.Done():
+				err = ctx.Err()
+			case <-c.filled:
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+// next takes the oldest batch, if there is one.
+func (c *Conn) next() (next batch, closing bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) > 0 {
+		next, c.queued = c.queue[0], c.queued-len(c.queue[0].packets)
+		c.queue = slices.Delete(c.queue, 0, 1)
+	}
+	return next, c.closing
+}
+
+func (c *Conn) writeBatch(ctx context.Context, h Handler, b batch) error {
+	if c.flight != nil {
+		if c.flight.full() && time.Since(b.since) > maxWait {
+			return nil
+		}
+		if err := c.flight.await(ctx, len(b.packets)); err != nil {
+			return err
+		}
+		c.flight.wrote(time.Now(), len(b.packets))
+	}
+	if err := h.Pace(ctx, len(b.packets)); err != nil {
+		return err
+	}
+	return c.socket.Write(ctx, websocket.MessageBinary, b.packets)
 }
 
 func (c *Conn) read(ctx context.Context, h Handler) error {

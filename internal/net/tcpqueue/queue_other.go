@@ -1,6 +1,6 @@
-//go:build !linux && !darwin && !js
+//go:build !linux && !darwin
 
-package files
+package tcpqueue
 
 import "errors"
 

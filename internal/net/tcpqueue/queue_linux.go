@@ -1,4 +1,4 @@
-package files
+package tcpqueue
 
 import "golang.org/x/sys/unix"
 
