@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func (c *fleetStatusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(list, reports)
+	return c.print(ctx, key, list, reports)
 }
 
 type fleetAcceptCommand struct {
@@ -101,11 +102,14 @@ func (c *fleetAcceptCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.print(list, reports), operator.CheckAccepted(reports))
+	return errors.Join(c.print(ctx, key, list, reports), operator.CheckAccepted(reports))
 }
 
-func (c *fleetStatusCommand) print(list *fleet.List, reports []operator.Report) error {
+func (c *fleetStatusCommand) print(ctx context.Context, key ed25519.PrivateKey, list *fleet.List, reports []operator.Report) error {
 	if c.JSON {
+		if err := operator.AddAccounts(ctx, key, list, reports); err != nil {
+			return err
+		}
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{"list": list.Number, "policy": list.Policy, "keepers": reports})
 	}
 	w, p := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0), list.Policy

@@ -56,6 +56,8 @@ type Usage struct {
 	Broken    int                `json:"broken"`
 	DiskError string             `json:"disk_error,omitempty"`
 	Accounts  map[string]Account `json:"accounts"`
+	// MoreAccounts is true if the answer to the operator has left out those after the last of Accounts.
+	MoreAccounts bool `json:"more_accounts,omitempty"`
 	// Unreadable names one channel whose files cannot be read, and the error.
 	Unreadable string `json:"unreadable,omitempty"`
 	// Pushed counts the pushes that the gateway has taken since the start, and PushesPutOff those that it could not take then.
@@ -91,12 +93,12 @@ type Loss struct {
 // PublishRequest gives a keeper a list. Anybody may. The operator gets a Status in JSON for it, as for the two below.
 func PublishRequest(list *fleet.List) []byte { return append([]byte{kindPublish}, list.Raw...) }
 
-// StatusRequest changes nothing, but has the keeper try its disk.
-func StatusRequest() []byte { return []byte{kindStatus} }
+// StatusRequest changes nothing, but has the keeper try its disk. Like the other two, it asks for no accounts.
+func StatusRequest() []byte { return AccountsRequest(0, "") }
 
 // AcceptLossRequest has a keeper go on in the shards that are stuck, or wait for a silent keeper, with what is left of them.
 // It also gives up the damaged records that it has searched for in vain.
-func AcceptLossRequest() []byte { return []byte{kindAcceptLoss} }
+func AcceptLossRequest() []byte { return []byte{kindAcceptLoss, 0} }
 
 // Serve answers a request of a kind from FirstKind up, from one who has proved that key. It answers nothing to one that
 // is unknown, malformed or not allowed.
@@ -106,7 +108,7 @@ func (s *Seats) Serve(now mono.Time, from wire.Key, request []byte) []byte {
 
 // ServeFrom is Serve for a caller whose address may be known.
 func (s *Seats) ServeFrom(now mono.Time, caller fleet.Keeper, request []byte) []byte {
-	r, from := wire.NewReader(request), caller.Key
+	r, from, page := wire.NewReader(request), caller.Key, request[min(1, len(request)):]
 	switch kind := r.Byte(); {
 	case kind == kindPoll:
 		if q := readPoll(&r); r.Err() == nil {
@@ -117,6 +119,7 @@ func (s *Seats) ServeFrom(now mono.Time, caller fleet.Keeper, request []byte) []
 		if list, err := fleet.ParseList(request[1:]); err == nil {
 			s.Offer(now, list)
 		}
+		page = []byte{0}
 	case kind == kindAcceptLoss && from == s.list.Fleet:
 		s.acceptLoss(now)
 	case kind != kindStatus:
@@ -126,7 +129,9 @@ func (s *Seats) ServeFrom(now mono.Time, caller fleet.Keeper, request []byte) []
 		return nil
 	}
 	s.probe(now)
-	answer, _ := json.Marshal(s.Status(now)) //nolint:errchkjson // it fails only for a year past 9999
+	status := s.Status(now)
+	status.cutAccounts(page)
+	answer, _ := json.Marshal(status) //nolint:errchkjson // it fails only for a year past 9999
 	return answer
 }
 
