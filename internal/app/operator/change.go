@@ -15,10 +15,13 @@ import (
 // askEvery is the pause between two looks at a change that is under way.
 const askEvery = 250 * time.Millisecond
 
-// stuckFor is how long a new seat must stay stuck for a change to fail. One may be for a moment, while a sibling lags.
+// stuckFor is how long a new seat must stay stuck for a change to fail, or a failing disk hand nothing on. A seat may be stuck for a moment, while a sibling lags.
 const stuckFor = 15 * time.Second
 
-var errStuck = errors.New("seats stay stuck: see accept-loss")
+var (
+	errStuck        = errors.New("seats stay stuck: see accept-loss")
+	errCannotHandOn = errors.New("its seats have moved, so mend its disk, or remove it as you would a dead keeper")
+)
 
 // ErrRisky means that a change could leave a shard with fewer than two whole disks.
 var ErrRisky = errors.New("the change is not safe now")
@@ -125,7 +128,7 @@ func heardShards(list *fleet.List, reports []Report) (count int) {
 // One keeper of each shard may be silent, if its seats and its address stay as they are: it gets the list from the others.
 func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fleet.List, progress func(string)) error {
 	gone := slices.DeleteFunc(slices.Clone(present.Keepers), func(k fleet.Keeper) bool { return next.Index(k.Key) >= 0 })
-	movedAt := time.Now()
+	movedAt, last := time.Now(), ""
 	for round := 0; ; round, gone = round+1, nil {
 		reports, err := Ask(ctx, operator, slices.Concat(next.Keepers, gone), replica.PublishRequest(next))
 		if err != nil {
@@ -134,17 +137,23 @@ func Publish(ctx context.Context, operator ed25519.PrivateKey, present, next *fl
 		if list := InForce(next, reports); list != next {
 			return &OutdatedError{list}
 		}
-		why := unsettled(present, next, reports[:len(next.Keepers)])
+		why, failure := unsettled(present, next, reports[:len(next.Keepers)]), error(nil)
+		if why == "" {
+			why, failure = handingOn(next, reports[:len(next.Keepers)])
+		}
 		if why == "" {
 			return nil
 		}
 		if round > 0 { // no keeper has a list on disk as soon as it gets it
 			progress(why)
 		}
-		if !stuck(reports[:len(next.Keepers)]) {
+		if stuck(reports[:len(next.Keepers)]) {
+			failure = errStuck
+		} else if failure == nil || why != last {
 			movedAt = time.Now()
-		} else if time.Since(movedAt) > stuckFor {
-			return errStuck
+		}
+		if last = why; time.Since(movedAt) > stuckFor {
+			return failure
 		}
 		time.Sleep(askEvery)
 	}
@@ -157,7 +166,7 @@ func stuck(reports []Report) bool {
 }
 
 func unsettled(present, next *fleet.List, reports []Report) string {
-	needed, load := needs(present, next), next.Load()
+	needed := needs(present, next)
 	reports = slices.Clone(reports)
 	for i, r := range reports {
 		if r.answered() && !r.has(next) && r.Status.DiskError != "" { // its siblings take it for silent too
@@ -172,14 +181,29 @@ func unsettled(present, next *fleet.List, reports []Report) string {
 			return fmt.Sprintf("%v has yet to take the list", r.Addr)
 		case s.Unfilled > 0, needed[i] && s.Waiting > 0 && allAnswer: // its siblings may not reach it there
 			return fmt.Sprintf("%v is %s", r.Addr, Describe(s))
-		case load[i] == 0 && s.Channels > 0:
-			return fmt.Sprintf("%v is handing on %d channels", r.Addr, s.Channels)
 		}
 	}
 	if unheard := fleet.Shards - heardShards(next, reports); unheard > 0 && !onlyMoves(present, next) {
 		return fmt.Sprintf("two keepers are silent in %d shards", unheard)
 	}
 	return ""
+}
+
+// handingOn names a keeper of the list that has no seats and still has channels, if there is one. Those whose disks work come first,
+// since they will end. For any other it also returns errCannotHandOn.
+func handingOn(list *fleet.List, reports []Report) (why string, failure error) {
+	load := list.Load()
+	for i, r := range reports {
+		if !r.has(list) || load[i] > 0 || r.Status.Channels == 0 {
+			continue
+		}
+		why = fmt.Sprintf("%v is handing on %d channels", r.Addr, r.Status.Channels)
+		if r.Status.DiskError == "" && r.Status.Unreadable == "" {
+			return why, nil
+		}
+		why, failure = why+", and is "+Describe(r.Status), errCannotHandOn
+	}
+	return why, failure
 }
 
 // Describe sums up a keeper's status, which may be nil, in a few words.
