@@ -20,6 +20,8 @@ import (
 
 	"kestrel.example/skein"
 	. "kestrel.example/skein/internal/nodetest"
+	"kestrel.example/skein/internal/rig"
+	"kestrel.example/skein/internal/store/disk/memdisk"
 )
 
 func TestMentionsAreMarkedBoundedAndFitTheLargestPayload(t *testing.T) {
@@ -103,6 +105,30 @@ func TestAReplyNeverOvertakesThePushThatItAnswers(t *testing.T) {
 	if got := Texts(p.Bob.Hear(2)); !slices.Equal(got, []string{"lunch?", "yes"}) {
 		t.Errorf("Bob reads %q", got)
 	}
+}
+
+func TestAReplyToAPushOnAFullDiskSaysThatItIsFull(t *testing.T) {
+	t.Parallel()
+	ctx, key, folder := Context(t), skein.NewPushKey(), memdisk.New()
+	gateway, next := StartGateway(t)
+	p := NewKeptPair(t, gateway)
+	node := Open(t, "", rig.With(skein.Options{}, rig.Hooks{FS: folder}))
+	cat := Must(node.Join(p.Ann.Invite()))
+	Must(cat.SyncBy(ctx, skein.ByKeepers))
+	Check(cat.Subscribe(ctx, Must(key.Subscription(gateway+"/cat"))))
+	node.Sleep()
+	p.Ann.Say("lunch?")
+	text := Must(key.Decrypt(next()))
+	folder.SetFull(true)
+	_, _, err := node.OpenPush(text)
+	Check(err)
+	node.Wake()
+	if _, err := cat.Send(ctx, "reply", []byte("yes")); !errors.Is(err, skein.ErrFull) || errors.Is(err, skein.ErrBusy) {
+		t.Errorf("the reply fails with %v", err)
+	}
+	folder.SetFull(false)
+	Eventually(t, "the question", func() bool { return cat.End().Index == 1 && cat.Status().DiskError == "" })
+	Must(cat.Send(ctx, "reply", []byte("yes")))
 }
 
 // checkPushes has Ann write to Bob, whose node is closed. Next returns the body of each push.

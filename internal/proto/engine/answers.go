@@ -9,6 +9,7 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/member/answers"
 	"kestrel.example/skein/internal/proto/member/history"
+	"kestrel.example/skein/internal/store/disk"
 )
 
 // ErrAsking is the ErrBusy of a member that asks its neighbours about a message to be answered. The caller repeats Send,
@@ -25,6 +26,9 @@ func (c *Channel) checkOrder(answered []wire.ID) error {
 	if errors.Is(err, ErrBusy) { // the questions must leave
 		c.touch()
 		c.node.settle()
+		if fault := cmp.Or(c.store.Fault(), c.writer.SettingsErr()); errors.Is(fault, disk.ErrFull) { // the log cannot take what it waits for
+			return diskError(fault)
+		}
 	}
 	return cmp.Or(err, c.checkLosses())
 }
