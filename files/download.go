@@ -15,7 +15,7 @@ import (
 )
 
 // partialPath names the file that a download writes until it is whole. The name depends on the client's folder and on the file,
-// because only downloads that share both always take turns. A retry gets the same name, and so replaces what a killed download has left.
+// because only downloads that share both always take turns. A retry gets the same name, and so removes what a killed download has left.
 func (c *Client) partialPath(path string, ref Ref) string {
 	download := sha256.Sum256(fmt.Appendf(nil, "%x %s", ref.fields.IndexHash, c.dir))
 	dir, name := filepath.Split(path)
@@ -39,6 +39,16 @@ func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Pr
 		}
 		defer unlock()
 	}
+	_ = os.Remove(c.partialPath(path, ref)) // a killed download has left it, and this one may fail before it writes its own
+	err = c.download(ctx, ref, savedPath, path, progress)
+	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
+		_ = os.Remove(savedPath) // if it stays, New deletes it later
+	}
+	return err
+}
+
+// download keeps the encrypted parts at savedPath.
+func (c *Client) download(ctx context.Context, ref Ref, savedPath, path string, progress Progress) error {
 	x, err := c.fetchIndex(ctx, ref)
 	if err != nil {
 		return err
@@ -47,15 +57,12 @@ func (c *Client) Download(ctx context.Context, ref Ref, path string, progress Pr
 	if err != nil {
 		return err
 	}
+	defer saved.Close()
 	content, err := decrypt(&partReader{ctx: ctx, store: c.store, ref: ref, index: x, saved: saved})
-	if err == nil {
-		err = writeWhole(path, c.partialPath(path, ref), content, progress)
+	if err != nil {
+		return err
 	}
-	saved.Close()
-	if err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing) {
-		_ = os.Remove(savedPath) // if it stays, New deletes it later
-	}
-	return err
+	return writeWhole(path, c.partialPath(path, ref), content, progress)
 }
 
 func writeWhole(path, partial string, content *io.SectionReader, progress Progress) error {

@@ -119,7 +119,8 @@ func TestWithS3(t *testing.T) {
 		"size limits": sizeLimits, "write access": writeAccess, "killed upload": killedUpload, "killed download": killedDownload,
 		"interrupted upload": interruptedUpload, "flaky network": flakyNetwork, "concurrent calls": concurrentCalls,
 		"two clients on one folder": twoClients, "constant memory": constantMemory, "text during an upload": textDuringUpload,
-		"two folders and one path": twoFoldersOnePath, "two names of one path": twoNamesOfOnePath,
+		"killed download of a file that then goes": killedDownloadOfALostFile,
+		"two folders and one path":                 twoFoldersOnePath, "two names of one path": twoNamesOfOnePath,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -361,6 +362,26 @@ func killedDownload(t *testing.T, s s3test.Server) {
 		}
 		wantEmpty(t, d.dir)
 	}
+}
+
+func killedDownloadOfALostFile(t *testing.T, s s3test.Server) {
+	ref, dir := newDevice(t, s).put(t, killedSize), t.TempDir()
+	path := filepath.Join(dir, "file")
+	d := killHalfway(t, childJob{Server: s, Ref: ref.String(), Path: path})
+	retry := newDevice(t, s, func(c *files.Config) { c.Dir, c.Transport = d.dir, emptiedStore{} })
+	wantError(t, retry.Download(Context(t), ref, path, nil), files.ErrMissing)
+	wantEmpty(t, dir)
+	wantEmpty(t, d.dir)
+}
+
+// emptiedStore has lost every object.
+type emptiedStore struct{}
+
+func (emptiedStore) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	}
+	return http.DefaultTransport.RoundTrip(r)
 }
 
 // interruptedUpload lets the store lose a part that it had accepted before the retry.
