@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"syscall"
 	"syscall/js"
 
 	"kestrel.example/skein/internal/base/jscall"
@@ -30,7 +31,9 @@ func (fetcher) RoundTrip(r *http.Request) (*http.Response, error) {
 		init["body"] = jscall.Array(body)
 	}
 	response, err := jscall.Await(js.Global(), "fetch", r.URL.String(), init)
-	if err != nil {
+	if err != nil && !js.Global().Get("navigator").Get("onLine").Bool() {
+		return nil, syscall.ENETDOWN // for which a transfer waits longer
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is out of reach, or its CORS rules do not allow this page (%v)", r.URL.Host, err) //nolint:errorlint // a caller that unwraps would lose the host
 	}
 	reply := &http.Response{StatusCode: response.Get("status").Int(), ContentLength: -1, Body: http.NoBody}
