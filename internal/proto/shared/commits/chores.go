@@ -90,6 +90,18 @@ func (w *Writer) StoreSettingsLater() {
 	w.chores.settings = folder.SettingsSteps(w.pipeline.fs, *w.settings)
 }
 
+// AmendAside is Amend for a change that no message depends on. A server writes it as a chore, since the receipts of all its
+// channels would wait for the syncs of a whole write.
+func (w *Writer) AmendAside(change func(*folder.Settings)) {
+	if !w.pipeline.server {
+		w.Amend(change)
+		return
+	}
+	change(w.settings)
+	w.StoreSettingsLater()
+	w.channel.Touch()
+}
+
 // AmendInTime is Amend for a hint. That goes with the next write of the settings, or is written after memberListDelay.
 func (w *Writer) AmendInTime(now mono.Time, change func(*folder.Settings)) {
 	change(w.settings)
