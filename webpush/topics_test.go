@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/proto/feed/push"
+	"kestrel.example/skein/internal/unmet"
 )
 
 // locked is a gateway at which only the token may write, and that to any topic.
@@ -58,4 +59,10 @@ func TestAnOutageDoesNotHideNtfy(t *testing.T) {
 	if got := post("/alerts", nil); got.Outcome != push.Refused {
 		t.Error(got)
 	}
+}
+
+// A keeper cannot tell a device's endpoint there from a path of the operator's.
+func TestNothingIsPostedToTheOperatorsOwnPathAtAnotherGateway(t *testing.T) {
+	_, post := serve(t, locked("no such page"))
+	unmet.Bound(t, post("/alerts", nil).Outcome != push.Sent, "a member's endpoint should get nothing posted to the operator's own path, and does")
 }
