@@ -45,15 +45,16 @@ The counts are simulated, unless marked.
 
 ## What is still unmarked
 
-Each of these could be marked only together with ordinary messages, which is why they stay open. `TestForgottenMessagesThatStillLackAMark` and `TestAllThatARestoredPhoneHadSentOrReadIsMarked` expect to fail on the first three.
+Most of these could be marked only together with ordinary messages, which is why they stay open. `TestForgottenMessagesThatStillLackAMark` and `TestAllThatARestoredPhoneHadSentOrReadIsMarked` expect to fail on the first three.
 
 | Unmarked | What a mark would also hit |
 | --- | --- |
 | Another member's message that a snapshot or plain copy had read | Every message that is concurrent with one written offline |
 | Another member's message, if the restored phone's clock is behind its date | The first message of every later newcomer that writes before its first `Sync` |
 | A device's own, if a snapshot's clock is behind, or the forgotten message itself began an earlier recovery | The new messages of every snapshot, at each member that has the forgotten ones |
+| A message that a carrier packs into one bundle with the message that overtakes it, or whose ancestors the reader has trimmed. Both are from reading the code. | The first needs only more work. For the second, a device's own are still marked by their dates. |
 | Another member's message after disk damage, or in a channel of over 48, since the node has then asked only its neighbours | All that sleepers had written offline |
 | Another member's messages that have no date, unless an earlier one of that chain is marked, and a snapshot's own in a crowd or in the middle of a stream | Every message in flight |
 
-**Cost.** A lookup in a map for each message that is logged, and up to 256 rows in memory for each channel. One more small file is written when a segment closes. A device that has recovered adds 4 to 11 bytes to its messages for 30 days.
+**Cost.** A lookup in a map for each message that is logged, and up to 256 rows in memory for each channel. One more small file is written when a segment closes. A device that has recovered adds 8 to 13 bytes to its messages for 30 days.
 The time that this takes was not measured. A member that has given nothing up can now see the mark on a message that was only concurrent with a restored phone's.

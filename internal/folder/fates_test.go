@@ -43,7 +43,7 @@ var fates = map[string]string{
 	// These may be untrue of an older log.
 	"MaybeShortened": "LR", "Proven": "LR", "Recovery": "LR", "Shortened": "LR",
 	// These say who has the folder, and since when.
-	"Listed": "LD", "MadeAt": "LD", "Overtaken": "LD", "Resuming": "LD", "MemberList": "LD",
+	"FormerMark": "LD", "Listed": "LD", "MadeAt": "LD", "Overtaken": "LD", "Resuming": "LD", "MemberList": "LD",
 	// Each copy has a chain and an ID of its own.
 	"Mark": "LRD", "Number": "LRD", "PriorMark": "LRD", "Restore": "LRD", "Restored": "LRD", "Written": "LRD",
 }

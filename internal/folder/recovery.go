@@ -61,6 +61,8 @@ type Continuity struct {
 	Resuming bool    `json:"resuming,omitempty"`
 	// Restore is set when the folder finds that it is a backup or an older copy. Its next messages say so.
 	Restore resume.Restore `json:"restore,omitzero"`
+	// FormerMark is the last mark that it had before a loss, and may have written under.
+	FormerMark wire.FolderMark `json:"former_mark,omitzero"`
 	// Listed covers the blocked messages that the app has been shown.
 	Listed []blocked.Span `json:"listed,omitempty"`
 	// Overtaken holds the latest own messages that came back only after it had written later ones.

@@ -106,25 +106,28 @@ func TestWhichMessagesAreOvertaken(t *testing.T) {
 	streamed, answer := byHal(0, read.ID), datedAt(600, read.ID)
 	gaveUp := wire.Draft{Date: 1040, Deps: []wire.ID{read.ID}, Extensions: resume.Add(nil, resume.Notice{Restore: resume.Restore{At: 1000, GaveUp: true}})}.Sign(testChannel, testKey)
 	reply := wire.Draft{Deps: []wire.ID{root.ID}, Extensions: blocked.Add(nil, blocked.With(nil, []*wire.Message{&streamed.Messages[0]}))}.Sign(testChannel, testKey)
+	notice := resume.Notice{Device: wire.FolderMark{7, 7}, Former: wire.FolderMark{0, 1}}
+	rejoined := wire.Draft{Nonce: wire.Nonce{9, 9}, Date: 1000, Deps: []wire.ID{root.ID}, Extensions: resume.Add(nil, notice)}.Sign(testChannel, testKey)
 	slow := byHal(20, restored.ID)
 	for name, c := range map[string]struct {
 		after []*wire.Bundle
 		late  []bool
 	}{
-		"another's from before a restore":    {[]*wire.Bundle{restored, read, streamed}, []bool{false, true, true}},
-		"those packed together":              {[]*wire.Bundle{restored, pack(nil, read, streamed)}, []bool{false, true, true}},
-		"its stream, until that has met her": {[]*wire.Bundle{restored, read, byHal(0, read.ID, restored.ID)}, []bool{false, true, false}},
-		"another's from after a restore":     {[]*wire.Bundle{restored, news, byHal(0, news.ID)}, []bool{false, false, false}},
-		"another's after any other loss":     {[]*wire.Bundle{resumedAt(1000, root.ID), read}, []bool{false, false}},
-		"a known member's, whose dates lag":  {[]*wire.Bundle{read, restoredAt(1000, read.ID), byHal(501, read.ID)}, []bool{false, false, false}},
-		"the same, if she gave him up":       {[]*wire.Bundle{read, gaveUp, byHal(501, read.ID)}, []bool{false, false, true}},
-		"one that was listed":                {[]*wire.Bundle{reply, read, streamed, byHal(0, streamed.ID)}, []bool{false, false, true, false}},
-		"one that follows the list":          {[]*wire.Bundle{reply, snapshot, byHal(0, reply.ID)}, []bool{false, false, false}},
-		"a follower's with a slow clock":     {[]*wire.Bundle{restored, slow, byHal(21, slow.ID)}, []bool{false, false, false}},
-		"a snapshot's, at the same height":   {[]*wire.Bundle{snapshot, datedAt(600, root.ID)}, []bool{false, true}},
-		"a snapshot's, higher":               {[]*wire.Bundle{snapshot, read, answer, datedAt(0, answer.ID)}, []bool{false, false, true, true}},
-		"a snapshot's, in order":             {[]*wire.Bundle{read, answer, snapshot}, []bool{false, false, false}},
-		"a chain whose clock is set back":    {[]*wire.Bundle{snapshot, byHal(1001, snapshot.ID), datedAt(20, byHal(1001, snapshot.ID).ID)}, []bool{false, false, false}},
+		"another's from before a restore":     {[]*wire.Bundle{restored, read, streamed}, []bool{false, true, true}},
+		"those packed together":               {[]*wire.Bundle{restored, pack(nil, read, streamed)}, []bool{false, true, true}},
+		"its stream, until that has met her":  {[]*wire.Bundle{restored, read, byHal(0, read.ID, restored.ID)}, []bool{false, true, false}},
+		"another's from after a restore":      {[]*wire.Bundle{restored, news, byHal(0, news.ID)}, []bool{false, false, false}},
+		"another's after any other loss":      {[]*wire.Bundle{resumedAt(1000, root.ID), read}, []bool{false, false}},
+		"a known member's, whose dates lag":   {[]*wire.Bundle{read, restoredAt(1000, read.ID), byHal(501, read.ID)}, []bool{false, false, false}},
+		"the same, if she gave him up":        {[]*wire.Bundle{read, gaveUp, byHal(501, read.ID)}, []bool{false, false, true}},
+		"one that was listed":                 {[]*wire.Bundle{reply, read, streamed, byHal(0, streamed.ID)}, []bool{false, false, true, false}},
+		"one that follows the list":           {[]*wire.Bundle{reply, snapshot, byHal(0, reply.ID)}, []bool{false, false, false}},
+		"one under a mark that had no notice": {[]*wire.Bundle{rejoined, datedAt(2000, root.ID)}, []bool{false, true}},
+		"a follower's with a slow clock":      {[]*wire.Bundle{restored, slow, byHal(21, slow.ID)}, []bool{false, false, false}},
+		"a snapshot's, at the same height":    {[]*wire.Bundle{snapshot, datedAt(600, root.ID)}, []bool{false, true}},
+		"a snapshot's, higher":                {[]*wire.Bundle{snapshot, read, answer, datedAt(0, answer.ID)}, []bool{false, false, true, true}},
+		"a snapshot's, in order":              {[]*wire.Bundle{read, answer, snapshot}, []bool{false, false, false}},
+		"a chain whose clock is set back":     {[]*wire.Bundle{snapshot, byHal(1001, snapshot.ID), datedAt(20, byHal(1001, snapshot.ID).ID)}, []bool{false, false, false}},
 	} {
 		for _, restarts := range []bool{false, true} {
 			same(t, fmt.Sprintf("%s (restarts: %v)", name, restarts), logAcrossStarts(t, restarts, append([]*wire.Bundle{root}, c.after...)...)[1:], c.late)

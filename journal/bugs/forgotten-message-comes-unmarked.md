@@ -11,6 +11,7 @@
 - **Later.** A snapshot, a slow clock and another member's message were still unmarked, and [the rule was replaced](../which-messages-are-late.md). The cases are `restores/snapshot_marks_what_it_overtakes` and `restores/slow_clock_hides_no_late_mark`.
   A further tester found that a reader marked nothing if it had joined from now after the device's first message, or had got that one erased. The device now repeats the extension for 30 days: `TestAReaderThatStartsAfterARestoreMarksWhatWasForgotten`.
   Another found no mark behind a long chat of others, nor on a snapshot's messages that have no date: `TestAForgottenMessageIsMarkedAfterALongChatOfOthers`.
+  Nor was there one for a phone that had rejoined under the seventh release, since no notice tied its mark to its device. A notice now names the former mark too.
 - **A side find.** A record marks all its messages up to a height. So another author's message was marked too if a late one in the same bundle followed it (1 of 1,500 drawn seeds). All messages up to that height are now logged one by one.
 - **A tester of the fix** found three regressions within a quarter of an hour. None was released.
   A preview sorted every page that had a late entry, and left the positions in place, so going on from the middle skipped and repeated messages. [It no longer sorts.](sorted-preview-has-false-positions.md)

@@ -1,7 +1,7 @@
 // Package resume encodes that a message is among its device's first since a restore or another loss, so that it may not follow
 // all that the device had written or read. It is an optional extension, which a release that does not know it carries unchanged.
 //
-//	extension 4   the folder mark that the device first had[2] | after a restore: its date, gave up[1]
+//	extension 4   the folder mark that the device first had[2] | the date of a restore, or 0 | gave up[1] | the mark that it had before the loss[2]
 package resume
 
 import (
@@ -16,6 +16,8 @@ const extension = wire.ExtensionType(4)
 type Notice struct {
 	// Device is the folder mark that the device first had.
 	Device wire.FolderMark
+	// Former, unless zero, is the mark that it has last written under, as far as it knows. A reader may have seen no notice for that.
+	Former wire.FolderMark
 	Restore
 }
 
@@ -29,24 +31,22 @@ type Restore struct {
 
 // Add returns a list of extensions that also has the notice.
 func Add(list wire.Extensions, n Notice) wire.Extensions {
-	if n.At == 0 {
-		return list.With(extension, n.Device[:])
-	}
 	return list.With(extension, n.Append(nil))
 }
 
 // Append encodes the whole notice.
 func (n Notice) Append(b []byte) []byte {
 	if b = binary.AppendUvarint(append(b, n.Device[:]...), n.At); n.GaveUp {
-		return append(b, 1)
+		return append(append(b, 1), n.Former[:]...)
 	}
-	return append(b, 0)
+	return append(append(b, 0), n.Former[:]...)
 }
 
-// Read reads what Append wrote. A reader that ends after the mark leaves the rest zero.
+// Read reads what Append wrote.
 func Read(r *wire.Reader) (n Notice) {
 	r.Fill(n.Device[:])
 	n.At, n.GaveUp = r.Uvarint(), r.Byte() != 0
+	r.Fill(n.Former[:])
 	return n
 }
 

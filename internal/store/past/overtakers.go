@@ -46,7 +46,7 @@ type resumption struct {
 // mayForget reports whether m is by the same device under another mark, which is an older one unless m resumes too.
 // Of two resumptions, only the dates say which came first.
 func (r *resumption) mayForget(m *wire.Message, device wire.FolderMark, resumes bool) bool {
-	return r.author == m.Author && r.Device == device && r.mark != m.Mark() && (!resumes || m.Date < r.date)
+	return r.author == m.Author && (r.Device == device || r.Former == m.Mark() && r.Former != wire.FolderMark{}) && r.mark != m.Mark() && (!resumes || m.Date < r.date)
 }
 
 // chainEnd is what the log has last had of a chain.

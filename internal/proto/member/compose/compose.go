@@ -70,7 +70,7 @@ func (c *Composer) Extend(list wire.Extensions) wire.Extensions {
 	list = blocked.Add(list, c.Settings.Listed)
 	sinceResumed := c.Wall().Sub(time.UnixMilli(int64(c.Settings.Written.Date)))
 	if c.Settings.Resuming || c.Settings.Written.Date != 0 && sinceResumed.Abs() < noticeTime {
-		return resume.Add(list, resume.Notice{Device: c.Settings.FirstMarkOfDevice(), Restore: c.Settings.Restore})
+		return resume.Add(list, resume.Notice{Device: c.Settings.FirstMarkOfDevice(), Former: c.Settings.FormerMark, Restore: c.Settings.Restore})
 	}
 	return list
 }
