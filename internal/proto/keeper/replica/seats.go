@@ -135,6 +135,8 @@ type Seats struct {
 	confirmedAt, polledAt mono.Time
 	intakeWait            time.Duration
 	pollsReplaced         uint64
+	// leasesCut counts the reports that have ended a lease early.
+	leasesCut uint64
 	saving
 }
 
