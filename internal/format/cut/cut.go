@@ -73,6 +73,16 @@ func (c *Cut) raise(chain wire.Chain, to reach) {
 	}
 }
 
+// Heights returns those at which its rows and bursts end, in ascending order.
+func (c Cut) Heights() []uint64 {
+	heights := c.heights(func(wire.Chain) bool { return true })
+	for _, b := range c.bursts {
+		heights = append(heights, b.height)
+	}
+	slices.Sort(heights)
+	return heights
+}
+
 // heights returns those of the wanted chains, in ascending order.
 func (c *Cut) heights(wanted func(wire.Chain) bool) (heights []uint64) {
 	for chain, r := range c.chains {

@@ -24,6 +24,8 @@ const maxQueries = 256
 type previewing struct {
 	seen    *preview.Seen
 	queries []*query
+	// logsStart is the keeper's position of the log's first message, as the app has last previewed that.
+	logsStart store.Position
 	skipping
 }
 
@@ -42,11 +44,14 @@ func (c *Channel) openPreviewing() { c.seen = preview.NewSeen(c.store, &c.settin
 func (c *Channel) Preview(now mono.Time, asked preview.Request, done func(*preview.Reply, error)) (stop func()) {
 	c.node.now = now
 	defer c.node.settle()
-	asked.Noted = c.seen.Noted()
+	asked.Noted, asked.Passed = c.seen.Noted(), c.passedBefore(&asked)
 	if asked.Span == preview.Summary {
 		asked.Enough = preview.Enough
 	}
-	return c.fetchPage(asked, forPage(done), func(page *preview.Reply) { c.showPage(page, forPage(done)) })
+	return c.fetchPage(asked, forPage(done), func(page *preview.Reply) {
+		c.noteLogsStart(&asked, page)
+		c.showPage(page, forPage(done))
+	})
 }
 
 func forPage(done func(*preview.Reply, error)) func(*preview.Reply, error) {

@@ -85,6 +85,8 @@ func (l *Log) compose(member wire.Key, p *Reply, q *Request) (err error) {
 	switch {
 	case q.Enough > 0 && (q.Span == Newest || q.Span == Before):
 		return l.countBack(member, p, q)
+	case len(q.Passed) > 0:
+		return l.fillWithPassed(p, q)
 	case q.Enough > 0 && (q.Span == Summary || q.Span == Further):
 		p.Tally, err = l.tally(member, q)
 	case q.Span == Summary:

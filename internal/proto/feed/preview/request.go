@@ -42,7 +42,7 @@ func (s Span) forward() bool { return s == Oldest || s == After }
 // Request asks for a page.
 //
 //	span | limit | if that is not 0: bytes | position, ID, or floor and landmarks | wait | count, IDs (noted) | tally
-//	tally   nothing, or: enough | top | only to go further: count, IDs (roots), and an ID if there are none
+//	tally   nothing, or: enough | top | only to go further: count, IDs (roots), and an ID if there are none | only before a position: count, IDs (passed)
 type Request struct {
 	Span Span
 	// Limit bounds the messages, and Bytes their size. With a Limit of 0 the keeper only describes its log.
@@ -62,6 +62,8 @@ type Request struct {
 	Top    uint64
 	// A request goes Further from the record ID, or down from Roots, which the member lacks.
 	Roots []wire.ID
+	// For Before, Passed holds IDs that precede the position's message in the member's log. A keeper of an earlier release ignores them.
+	Passed []wire.ID
 }
 
 // Append encodes q.
@@ -80,10 +82,13 @@ func (q *Request) Append(b []byte) []byte {
 		b = AppendList(binary.AppendUvarint(b, q.Floor), q.Landmarks)
 	default:
 	}
-	if b = AppendList(appendFlag(b, q.Wait), q.Noted); q.Enough == 0 {
+	if b = AppendList(appendFlag(b, q.Wait), q.Noted); q.Enough == 0 && len(q.Passed) == 0 {
 		return b
 	}
-	if b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Enough)), q.Top); q.Span != Further {
+	if b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(q.Enough)), q.Top); len(q.Passed) > 0 {
+		return AppendList(b, q.Passed)
+	}
+	if q.Span != Further {
 		return b
 	}
 	if b = AppendList(b, q.Roots); len(q.Roots) > 0 {
@@ -111,6 +116,9 @@ func ReadRequest(r *wire.Reader) (q Request) {
 	q.Wait, q.Noted = r.Byte() == 1, ReadList(r, MaxIDs)
 	if r.Len() > 0 || q.Span == Further {
 		q.Enough, q.Top = int(min(r.Uvarint(), maxCounted)), min(r.Uvarint(), wire.MaxHeight)
+	}
+	if q.Span == Before && r.Len() > 0 {
+		q.Passed = ReadList(r, MaxIDs)
 	}
 	if q.Span != Further {
 		return q
