@@ -270,7 +270,10 @@ func (g *Client) offerSubscription() {
 			g.conclude(err)
 		}
 	}
-	rider := push.Rider{Sweep: told.SweptAt, Waited: max(0, g.member.Wall().Sub(time.UnixMilli(int64(serial))))}
+	rider := push.Rider{Sweep: told.SweptAt, Waited: g.member.Wall().Sub(time.UnixMilli(int64(serial)))}
+	if rider.Waited < 0 { // the clock was set back since the Resume, which may be of any age
+		rider.Waited = time.Hour
+	}
 	if s.sweeping {
 		rider.Sweep = math.MaxUint64
 	}
