@@ -260,6 +260,7 @@ func (v *Client) Wake(now mono.Time) {
 // Sleep ends all calls. Looks that have not ended begin again at the next Wake.
 func (v *Client) Sleep(now mono.Time) {
 	v.storeGuide()
+	v.noteBarrenWake(now)
 	v.hangUp(now)
 	v.leaveGate(now)
 	v.awake, v.current, v.urgent, v.waitingForWord, v.due = false, false, false, waitingForWord{}, mono.Never

@@ -21,12 +21,23 @@ type lineProbe struct {
 
 // reviewUnserved follows tickReading.
 func (v *Client) reviewUnserved(now mono.Time) {
-	// The clients of a large or busy channel would jam its mesh, so they wait for helpers.
-	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && !v.reader.Slicing() && !v.streams && !v.member.Crowd() && !v.HasFollowers() && !v.inherited
+	trickles := v.lineWasIdle(now) && v.reader.Stalled(now) && v.mayLinkForTrickle()
 	// A look that waits at a gap may never end, though the keepers have sent all that they have.
 	served := v.current || len(v.rounds) > 0 && v.rounds[0].answered() && (v.inherited || !v.Pulling())
 	if served || v.channelLost() || trickles {
 		v.noteThin(func(t *folder.Thin) { t.Unserved = !served })
+	}
+}
+
+// mayLinkForTrickle is false in a large or busy channel. Its clients would jam its mesh, so they wait for helpers.
+func (v *Client) mayLinkForTrickle() bool {
+	return !v.reader.Slicing() && !v.streams && !v.member.Crowd() && !v.HasFollowers() && !v.inherited
+}
+
+// noteBarrenWake precedes a sleep. A wake may be too short to find a trickle out, though its reads have brought nothing at all.
+func (v *Client) noteBarrenWake(now mono.Time) {
+	if v.awake && v.reader.Barren(now) && v.mayLinkForTrickle() {
+		v.noteThin(func(t *folder.Thin) { t.Unserved = true })
 	}
 }
 
