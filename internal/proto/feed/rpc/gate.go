@@ -75,6 +75,8 @@ type Gate struct {
 	// uploader, unless nil, has the long deposit that others wait for on a thin line. Some upload last got further at uploadAt.
 	uploader *Client
 	uploadAt mono.Time
+	// nextUploaders holds those others, in the order in which they began to wait.
+	nextUploaders []*Client
 	// silent holds the keepers that have not answered in a whole turn of this wake.
 	silent []fleet.Keeper
 	// wokeAt is when the first channel did.

@@ -112,14 +112,26 @@ func (v *Client) awaitsUplink(now mono.Time, messages []*wire.Bundle) bool {
 	if g == nil || !GoesToOne(messages) {
 		return false
 	}
+	g.nextUploaders = slices.DeleteFunc(g.nextUploaders, func(c *Client) bool { return c != v && (!c.awake || !c.uploads.waits) })
 	other := g.uploader
-	if other == nil || other == v || other.deposit == nil || other.deposit.stuck {
-		g.uploader = v
+	if other == nil || other.deposit == nil || other.deposit.stuck {
+		other = v
+		if len(g.nextUploaders) > 0 && g.nextUploaders[0] != v { // or a channel with a backlog would keep the line from page to page
+			other = g.nextUploaders[0]
+			other.tickBy(now)
+			other.Touch()
+		}
+	}
+	if other == v {
+		g.uploader, g.nextUploaders = v, slices.DeleteFunc(g.nextUploaders, func(c *Client) bool { return c == v })
 		return false
 	}
 	v.uploads.waits = v.member.Thin().Up || other.member.Thin().Up || g.Place.Width > 0
 	if v.uploads.waits {
 		v.tickBy(now.Add(uplinkCheck))
+	}
+	if v.uploads.waits && !slices.Contains(g.nextUploaders, v) {
+		g.nextUploaders = append(g.nextUploaders, v)
 	}
 	return v.uploads.waits
 }
