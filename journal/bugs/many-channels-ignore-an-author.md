@@ -10,6 +10,6 @@
   Now a node that was opened awake links only once all its channels have caught up. On a thin line one channel uploads at a time, and no look counts as stuck while any channel's backlog or upload moves.
   Four messages of 5 KB take 4 to 9 runs of 2 s, 2 s apart, on 64 kbit/s, where 25 runs had brought one. `TestShortRunsOfAFewChannelsWithLongMessagesAddUp` and the cases `short_wakes/short_runs_*_in_four_channels` show it.
   Such runs still receive three to five times the bytes that they lack.
-  **It is still open for runs that are only 0.7 s apart,** where the upload's case fails. Once one run has linked, every later one does. The likely cause is that the keepers' repeats on those links fill the start of the next run, which takes that for silence.
+  **It stayed open for runs that are only 0.7 s apart,** [until later](close-runs-never-upload.md). Once one run has linked, every later one does. The likely cause is that the keepers' repeats on those links fill the start of the next run, which takes that for silence.
 - **After a dead spot or a rolling restart of its keepers, such an app kept hundreds of links.** It now returns to its visits once the keepers serve it. `TestAnAppInManyChannelsKeepsNoLinksAfterADeadSpot` and the case
-  `keepers/open_app_opens_no_links_in_a_rolling_restart` show it. It still dials them all first, and on 128 kbit/s those links keep the looks from ending. That is open: `keepers/open_app_opens_no_links_after_a_dead_spot`.
+  `keepers/open_app_opens_no_links_in_a_rolling_restart` show it. It still dials them all first, and on 128 kbit/s those links keep the looks from ending. That was [fixed later](a-dead-spot-fills-the-line-with-links.md).

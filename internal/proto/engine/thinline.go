@@ -25,6 +25,8 @@ type lineHints struct {
 // sharedLine is the state of the line that a node's clients share.
 type sharedLine struct {
 	gate rpc.Gate
+	// grownAt is when a kept channel last had more on disk.
+	grownAt mono.Time
 	// stored is what the last write has had. The next begins at storeAt, unless that is 0 or the last is still storing.
 	stored  lineHints
 	storeAt mono.Time
