@@ -8,23 +8,19 @@ import (
 	"kestrel.example/skein/internal/unmet"
 )
 
-// Phones that have linked in a hundred channels fill a line of about 100 kbit/s with those links, which then keep ending.
+// Phones that need links in a hundred channels at once, to join or to recover, fill a line of about 100 kbit/s with those.
 func TestSeedsThatShowOpenBugsOfManyChannelsOnAThinLine(t *testing.T) {
 	long.Skip(t)
 	t.Parallel()
-	for seed, open := range map[int64]struct {
-		how   Drawing
-		story string
-	}{
-		174000047: {Drawing{}, "a phone says Synced by its neighbours, 20 s behind its keepers"},
-		177000705: {Drawing{Owned: true, Ill: true}, "a message is reported missing, and a member in reach holds it"},
+	for seed, story := range map[int64]string{
+		174000047: "a phone gets nothing in one channel for 90 s",
+		310000059: "a phone that recovers in all its channels gets nothing in one for 90 s",
+		310000089: "a phone whose syncs take 70 ms gets nothing in one channel for 90 s",
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			how := open.how
-			how.Size, how.Crowded, how.MockCiphers = 1, true, true
-			_, err := how.Try(budgeted(t), seed)
-			unmet.Bound(t, err == nil, "%s: %.200v", open.story, err)
+			_, err := Drawing{Size: 1, Crowded: true, MockCiphers: true}.Try(budgeted(t), seed)
+			unmet.Bound(t, err == nil, "%s: %.200v", story, err)
 		})
 	}
 }
