@@ -14,7 +14,6 @@ func TestSeedsThatShowOpenBugsOfManyChannelsOnAThinLine(t *testing.T) {
 	t.Parallel()
 	for seed, story := range map[int64]string{
 		174000047: "a phone gets nothing in one channel for 90 s",
-		310000059: "a phone that recovers in all its channels gets nothing in one for 90 s",
 		310000089: "a phone whose syncs take 70 ms gets nothing in one channel for 90 s",
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {

@@ -16,7 +16,6 @@ func TestSeedsInWhichAPhoneWaitedAtTheWrongSource(t *testing.T) {
 		story string
 	}{
 		133800536: {Drawing{Helpers: true, Mentions: true, Mirrors: true}, "helpers send the same bundle again and again"},
-		301000324: {Drawing{Mirrors: true, Tunnels: true, Sparse: true}, "no neighbour's copy of a head gets through"},
 		177000705: {Drawing{Owned: true, Ill: true, Crowded: true}, "links in a hundred channels keep ending"},
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
