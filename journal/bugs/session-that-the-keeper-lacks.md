@@ -10,4 +10,6 @@
 - **Cost.** One hello for each probe, which is every 4 s at length, while a session is silent beyond its plain deadline. A keeper that lacks the session makes two handshakes.
 - **Tests.** `TestASessionThatItsServerLacksIsSoonReplacedEvenAfterAnOutage` takes 4 to 16 s without the fix, and under 2 s with it (simulated). In the case `keepers/rolling_restart_stalls_no_awake_phone`,
   the longest wait is 0.2 s with the new binding alone, and 0.7 to 1.2 s with the old binding and the repeated hello.
-- **What is left.** If a NAT gives a phone another port, and its packets still reach the same front, that front drops the hello too. The phone then waits as long as before.
+- **Another trigger.** If a NAT gave a phone another port, and its packets still reached the same front, that front dropped the hello too. It now answers with an empty welcome, and keeps the session.
+  `TestACallerWhosePortHasChangedSoonDialsAgainEvenAfterAnOutage` takes 16 s without that. A session that has had only hellos stays silent, as a replay requires, so a port that changes within that one round trip still costs the long wait.
+  `TestACallerWhosePortChangesAtItsWelcomeSoonDialsAgain` is expected to fail on that.

@@ -151,6 +151,8 @@ func (e *Endpoint) receiveHello(now mono.Time, from netip.AddrPort, packet []byt
 		if g.hello == mark && g.addr == from && g.unproved {
 			g.hellos++
 			e.touch(&g.timer)
+		} else if g.hello == mark && g.addr != from && !g.unproved {
+			g.sayMoved(from)
 		}
 	case pending != nil:
 		if pending.fingerprint == mark {
