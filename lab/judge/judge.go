@@ -49,6 +49,9 @@ type Options struct {
 	Asleep func(phone int, at mono.Time) bool `json:"-"`
 	// Outcast, unless nil, reports whether a ban or a revocation may keep a phone from a channel at a time.
 	Outcast func(channel, phone int, at mono.Time) bool `json:"-"`
+	// Rotted, unless nil, reports whether the driver has damaged a phone's logs. That phone may then lack what its app has
+	// got, so only the driver's look at its disk shows whether it held a message that was declared missing.
+	Rotted func(phone int) bool `json:"-"`
 	// Groupings are those by which [Examiner.Split] is to split the waits.
 	Groupings []Grouping `json:"-"`
 }

@@ -35,7 +35,7 @@ func (r *run) judging() judge.Options {
 	outcast := func(channel, phone int, at mono.Time) bool {
 		return !r.plan.Keeper(phone) && r.rooms[channel].isOutcast(r.members[phone], at)
 	}
-	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{}), Asleep: asleep, Outcast: outcast}
+	return judge.Options{Mode: "sim", FaultMemory: r.chaos.FaultMemory, Traced: r.chaos != (Chaos{}), Asleep: asleep, Outcast: outcast, Rotted: r.hasRotted}
 }
 
 // noteAcquaintance follows each change of status.
