@@ -46,6 +46,8 @@ type Standings struct {
 	List uint64
 	// Views holds the view of each shard in which the keeper counts for every channel, and is zero for the others.
 	Views [fleet.Shards]fleet.View
+	// LeasesCut changes when a lease ends early, so that the board reads the leases again at once.
+	LeasesCut uint64
 }
 
 // Leases says until when a keeper knows of all recent bans in each shard, and so may serve its owned channels.

@@ -16,6 +16,7 @@ func (s *Seats) ReadyViews() (views [fleet.Shards]fleet.View) {
 }
 
 // InformedUntil returns, for each of those shards, a time before which Informed is true for all its channels.
+// That holds until LeasesCut changes.
 func (s *Seats) InformedUntil() (until [fleet.Shards]mono.Time) {
 	for _, p := range s.peers {
 		var asOf [fleet.Shards]mono.Time
@@ -33,6 +34,9 @@ func (s *Seats) InformedUntil() (until [fleet.Shards]mono.Time) {
 	}
 	return until
 }
+
+// LeasesCut counts the leases that have ended early, because a sibling has reported that its folder is not whole.
+func (s *Seats) LeasesCut() uint64 { return s.leasesCut }
 
 // AwaitsList reports whether a newer list has come that is not yet in effect. Otherwise ListHolds is true in a shard for as long as InformedUntil says.
 func (s *Seats) AwaitsList() bool { return s.offered != nil && s.offered != s.list }

@@ -133,15 +133,18 @@ func (s *Seats) lagging() (set shardSet) {
 
 // noteTouch follows a report that has ended a sibling's feed.
 func (s *Seats) noteTouch(now, sentAt mono.Time, p *peer) {
-	p.readAt = sentAt
 	for i := range fleet.Shard(fleet.Shards) {
 		if !p.whole.has(i) || p.catchingUp.has(i) {
+			if p.wasWhole(i, p.readAt) {
+				s.leasesCut++
+			}
 			p.partialAt[i] = sentAt
 		}
 		if sh := &s.shards[i]; p.shared.has(i) {
 			sh.touchAt, sh.abreast = now, sh.abreast || sh.stage == ready && p.ready.has(i)
 		}
 	}
+	p.readAt = sentAt
 }
 
 // missedLoss reports whether the keeper is ready in a shard in which it has lost touch, and both siblings their disks.
