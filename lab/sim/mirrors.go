@@ -74,6 +74,8 @@ type mirrorWatch struct {
 	mirroring map[int]bool
 	// servedAt is when a seat was last seen to serve each phone.
 	servedAt map[int32]mono.Time
+	// refused holds the keys of the phones that no seat served at the last review, while the channel had a mirror.
+	refused map[int32]wire.Key
 	// The seats have had the records with that digest, and nothing left to erase, since settledAt.
 	digest               uint64
 	settledAt, scannedAt mono.Time
@@ -126,11 +128,32 @@ func (k *keeperHost) mustHaveHeeded(since mono.Time) bool {
 	return r.now.Sub(since)-r.schedule.Stood(k.index, since, r.now) >= mirrorsHeedWithin
 }
 
+// noteServing precedes each call that the engine takes, such as a mirror's report. A seat may serve, and renew leases, only between two reviews.
+func (k *keeperHost) noteServing() {
+	for id, room := range k.fleet.rooms {
+		if k.node.Channel(id) == nil { // asking for its seat would hasten its opening
+			continue
+		}
+		for phone, key := range room.refused {
+			if c, _, refusal := k.inner.Seat(id); refusal == 0 && c.Hosted().Serves(key) {
+				now := k.clock
+				k.world.later(k.host, func() error {
+					room.servedAt[phone] = max(room.servedAt[phone], now)
+					return nil
+				})
+			}
+		}
+	}
+}
+
 func (f *keeperFleet) checkMirroredBans(room *keptRoom, seats []holding, mirrors []*keeperHost) error {
+	room.refused = map[int32]wire.Key{}
 	for _, phone := range room.members {
 		key := room.moderated.keyOf(f.run.members[phone])
 		if slices.ContainsFunc(seats, func(h holding) bool { return h.channel.Hosted().Serves(key) }) {
 			room.servedAt[phone] = f.run.now
+		} else if len(mirrors) > 0 {
+			room.refused[phone] = key
 		}
 		for _, k := range mirrors {
 			if k.mustHaveHeeded(room.servedAt[phone]) && k.inner.Mirrors().Serves(k.mono(), room.id, key) {
