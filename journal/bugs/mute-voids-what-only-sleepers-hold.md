@@ -5,12 +5,15 @@
 - **Cause.** A mute spares only the posts that it lists, and nobody in the moderator's reach knows of this one.
 - **Fix.** A keeper knows whether it has started while no sibling was ready, and notes which keys have called in an owned channel. The moderator asks all three before it syncs. If there was such an outage and the key has called none of them since,
   a mute or ban fails as `partial`. `Keep` overrides that, and `RedactAll` does not ask.
-- **Wrong guesses.** At first only a keeper that had heard both siblings say "not ready" counted as back from an outage. On real nodes that was just the last to start. And an author whose only call was a deposit went unnoted, since deposits have a path of their own.
-- **Cost.** Three small calls for each mute, and a set of keys for each owned channel at its keepers. After an outage of the whole fleet, a member that never wakes again can be muted only with `Keep`, until all three keepers have restarted in turn.
+- **Wrong guesses.** An author whose only call was a deposit went unnoted, since deposits have a path of their own. Often only the last keeper to start finds both siblings not ready, so we let one such sibling do.
+  A tester then had mutes refused for good after two keepers had restarted together beside a sound third (`moderation/mute_works_after_two_keepers_restart`). It takes both siblings again, so the protection may rest on one keeper.
+- **Cost.** Three small calls for each mute, and a set of keys for each owned channel at its keepers. After an outage of the whole fleet, a member that never wakes again can be muted only with `Keep`, until the keepers that found the outage have restarted.
   That restart also ends the protection. Keepers of an earlier release give none.
 - **Tests.** `TestAMuteAfterAnOutageWaitsForItsTargetToCallTheKeepers`, `TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard`, and the case `moderation/mute_spares_confirmed_post_after_keeper_outage`.
   `moderation/mute_after_keeper_outage_has_one_verdict` now overrides the refusal, and checks as before that all members agree, and that `Keep` restores the post.
 - **Still open.** If the keepers were up, and only cut off from the author and the holders, they have seen nothing. `moderation/mute_spares_confirmed_post_that_no_keeper_got` is expected to fail. The same goes for keepers that were all frozen.
+  And any call under the author's key ends the refusal, though it may be from another device, or from a wake of under half a second that hands nothing in (`moderation/mute_after_outage_spares_post_of_a_brief_caller`, expected to fail).
+  A fix would note a device only once the keeper has its heads. It was not tried, since a mistake there refuses bans in plain operation.
 
 ## No fix covers it, short of refusing to mute an absent member
 

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -11,11 +12,11 @@ func TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard(t *testing.T) {
 		groups [][]int
 		want   bool
 	}{
-		"no restart":             {nil, false},
-		"one keeper at a time":   {[][]int{{0}, {1}, {2}}, false},
-		"two keepers at once":    {[][]int{{0, 1}}, false},
-		"all at once":            {[][]int{{0, 1, 2}}, true},
-		"all, and then one more": {[][]int{{0, 1, 2}, {0}}, true},
+		"no restart":           {nil, false},
+		"one keeper at a time": {[][]int{{0}, {1}, {2}}, false},
+		"two keepers at once":  {[][]int{{0, 1}}, false},
+		"all at once":          {[][]int{{0, 1, 2}}, true},
+		"two at once, in turn": {[][]int{{0, 1}, {1, 2}, {2, 0}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -26,9 +27,14 @@ func TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard(t *testing.T) {
 					w.keepers[i].Node = nil
 				}
 				w.run(20 * time.Second)
+				w.hold = func(p packet) bool { // those that start hear each other first
+					return !slices.ContainsFunc(group, func(i int) bool { return w.keepers[i].addr == p.from })
+				}
 				for _, i := range group {
 					w.keepers[i].start()
 				}
+				w.run(time.Second)
+				w.hold = nil
 				w.run(time.Minute)
 			}
 			ask := func(want bool) {

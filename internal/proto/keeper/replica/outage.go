@@ -5,13 +5,13 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 )
 
-// AfterOutage reports whether this run began while no sibling in reach was ready. Members
+// AfterOutage reports whether this run began while neither sibling was ready. Members
 // may have confirmed messages among themselves meanwhile, which no keeper has.
 func (s *Seats) AfterOutage(channel wire.ChannelID) bool {
 	return s.shards[fleet.ShardOf(channel)].afterOutage
 }
 
-// findsOutage reports whether some sibling has reported, and none is ready.
+// findsOutage reports whether both siblings have reported, and neither is ready. After an outage the first to become ready has seen that.
 func (sh *shard) findsOutage(i fleet.Shard) bool {
 	told := sh.told()
 	for _, p := range told {
@@ -19,5 +19,5 @@ func (sh *shard) findsOutage(i fleet.Shard) bool {
 			return false
 		}
 	}
-	return len(told) > 0
+	return len(told) == len(sh.siblings)
 }

@@ -112,7 +112,7 @@ type shard struct {
 	// abreast is true if this run has been ready, and has been in touch with a sibling ever since, last at touchAt. It has then seen what was kept.
 	abreast bool
 	touchAt mono.Time
-	// afterOutage is true if it has compared while no sibling in reach was ready.
+	// afterOutage is true if it has compared while neither sibling was ready.
 	afterOutage bool
 }
 
