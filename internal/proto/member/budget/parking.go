@@ -52,15 +52,16 @@ func (p *Parking) Charge(now mono.Time, a *Account) {
 }
 
 func (p *Parking) divide(now mono.Time, budget int64) {
-	sizes := make([]int64, len(p.accounts))
+	demands := make([]int64, len(p.accounts))
 	for i, a := range p.accounts {
-		sizes[i] = a.graph.Used()
+		demands[i] = a.graph.Demand()
 	}
-	share := folder.FairShare(budget, sizes)
+	share := folder.FairShare(budget, demands)
 	p.used, p.strain, p.shareAt = 0, 0, now.Add(ShareEvery)
-	for i, a := range p.accounts {
+	for _, a := range p.accounts {
+		before := a.graph.Used()
 		a.graph.SetRoom(share)
-		if a.charged = a.graph.Used(); a.charged < sizes[i] {
+		if a.charged = a.graph.Used(); a.charged < before {
 			a.evicted()
 		}
 		p.used += a.charged

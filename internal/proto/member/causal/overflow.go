@@ -30,6 +30,15 @@ func (g *Graph) Overflows(id wire.ID) bool {
 	return g.droppedFrom > 0 && g.droppedFrom <= id.Height && id.Height <= g.droppedTo
 }
 
+// Demand returns how much of Room the buffer would take. If a full one asked only for what it has, the node would seem to have room to
+// spare, and the dropped bundles would be fetched again.
+func (g *Graph) Demand() int64 {
+	if g.droppedFrom > 0 {
+		return Room
+	}
+	return g.Used()
+}
+
 // noteRoom follows each change of the buffer's load or limit. With none of the keepers' bundles left, nothing would show when their gap closes.
 func (b *buffer) noteRoom() {
 	if b.all.load() < roomyShare*b.limit || len(b.accounts[0].parked) == 0 {
