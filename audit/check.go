@@ -215,7 +215,7 @@ func (h *history) isOvertaken(l *life, place int) bool {
 // mayHaveSeen reports whether the sender was restored after another send, or had listed blocked messages that were no higher.
 func (s *send) mayHaveSeen(other *send) bool {
 	return s.life.number > 1 && other.try.At < s.life.events[0].At || slices.ContainsFunc(only(s.life.events, missing), func(e event) bool {
-		return e.ID != "" && (e.At < s.savedAt || s.savedAt == 0) && heightOf(e.ID) <= heightOf(other.id)
+		return e.ID != "" && (max(e.At, other.try.At) < s.savedAt || s.savedAt == 0) && heightOf(e.ID) <= heightOf(other.id)
 	})
 }
 

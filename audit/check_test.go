@@ -393,6 +393,15 @@ var plants = []struct {
 		s.get(c, "b0", "a0")
 		s.end(c, status{Floor: 1})
 	}},
+	{"marked, though written after the reply to a blocked message", causalOrder, func(s *story) {
+		s.add(b, event{Kind: missing, ID: "0.blocked"})
+		s.send(b, "b1")
+		s.allGet("b1")
+		s.send(a, "a1")
+		s.get(a, "a1")
+		s.get(b, "a1")
+		s.getLate(c, "a1")
+	}},
 	{"marked with nothing given up", causalOrder, func(s *story) { s.send(a, "a1"); s.get(a, "a1"); s.get(b, "a1"); s.getLate(c, "a1") }},
 	{"written after a gap, no higher, and never delivered", keepsSaved, func(s *story) {
 		s.add(c, event{Kind: born, Author: "2", Trims: true})

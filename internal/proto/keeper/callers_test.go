@@ -12,11 +12,12 @@ func TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard(t *testing.T) {
 		groups [][]int
 		want   bool
 	}{
-		"no restart":           {nil, false},
-		"one keeper at a time": {[][]int{{0}, {1}, {2}}, false},
-		"two keepers at once":  {[][]int{{0, 1}}, false},
-		"all at once":          {[][]int{{0, 1, 2}}, true},
-		"two at once, in turn": {[][]int{{0, 1}, {1, 2}, {2, 0}}, false},
+		"no restart":             {nil, false},
+		"one keeper at a time":   {[][]int{{0}, {1}, {2}}, false},
+		"two keepers at once":    {[][]int{{0, 1}}, false},
+		"all at once":            {[][]int{{0, 1, 2}}, true},
+		"all, and then one more": {[][]int{{0, 1, 2}, {0}}, true},
+		"two at once, in turn":   {[][]int{{0, 1}, {1, 2}, {2, 0}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
