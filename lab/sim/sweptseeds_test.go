@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"strconv"
+	"testing"
+
+	"kestrel.example/skein/internal/long"
+	"kestrel.example/skein/internal/unmet"
+)
+
+// journal/sweep-of-mixed-seeds.md has the causes.
+func TestSeedsThatShowOpenBugsOfMixedFeatures(t *testing.T) {
+	long.Skip(t)
+	t.Parallel()
+	for seed, open := range map[int64]struct {
+		how   Drawing
+		story string
+	}{
+		302001769: {Drawing{}, "a phone whose disk has failed takes itself for an older copy, and messages are marked late needlessly"},
+		302002854: {Drawing{Helpers: true, Previews: true, Tunnels: true}, "a newcomer reads for ten minutes from a slow keeper, beside a neighbour that has everything"},
+	} {
+		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			how := open.how
+			how.Size, how.MockCiphers = 1, true
+			_, err := how.Try(budgeted(t), seed)
+			unmet.Bound(t, err == nil, "%s: %.200v", open.story, err)
+		})
+	}
+}
