@@ -38,7 +38,7 @@ func (p Preview) Latest(ctx context.Context, limit int) ([]Message, error) {
 // Before returns up to limit messages that directly precede the one at a position, oldest first. It also reads the history before a join
 // from now. Only an empty page shows the start of what the keepers hold.
 //
-// From the position of the log's first message, it also returns what this node has trimmed and the keeper has logged later.
+// From the position that Message has last given for the log's first message, it also returns what this node has trimmed and the keeper has logged later.
 func (p Preview) Before(ctx context.Context, before Position, limit int) ([]Message, error) {
 	return p.page(ctx, preview.Request{Span: preview.Before, Position: store.Position(before)}, limit)
 }

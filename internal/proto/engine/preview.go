@@ -26,6 +26,8 @@ type previewing struct {
 	queries []*query
 	// logsStart is the keeper's position of the log's first message, as the app has last previewed that.
 	logsStart store.Position
+	// reachedStart is true if the last page has come back to there from later ones. The next must get past it, or paging would never end.
+	reachedStart bool
 	skipping
 }
 

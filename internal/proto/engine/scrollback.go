@@ -11,13 +11,10 @@ import (
 
 // noteLogsStart takes a page. If the app has asked for the first message of the log by its ID, it may scroll back from there.
 func (c *Channel) noteLogsStart(asked *preview.Request, page *preview.Reply) {
-	if len(page.Entries) == 0 {
+	if c.reachedStart = false; len(page.Entries) == 0 {
 		return
 	}
-	// The next pages then come by that position again, and must get past it.
-	if len(asked.Passed) > 0 && page.Entries[0].Position.Index > c.logsStart.Index {
-		c.logsStart = store.Position{}
-	}
+	c.reachedStart = asked.Span != preview.ByID && page.Entries[0].Position == c.logsStart
 	if asked.Span != preview.ByID || c.store.Floor() == 0 {
 		return
 	}
@@ -28,7 +25,7 @@ func (c *Channel) noteLogsStart(asked *preview.Request, page *preview.Reply) {
 
 // passedBefore returns the Passed of a request: the last that the member has trimmed of each chain, and the end of what precedes its join from now.
 func (c *Channel) passedBefore(asked *preview.Request) []wire.ID {
-	if asked.Span != preview.Before || asked.Position != c.logsStart || asked.Position.Index == 0 {
+	if asked.Span != preview.Before || asked.Position != c.logsStart || asked.Position.Index == 0 || c.reachedStart {
 		return nil
 	}
 	heights := c.store.Forgotten().Heights()

@@ -32,9 +32,10 @@ func TestScrollingBackFromTheLogsStartReachesAllThatWasTrimmed(t *testing.T) {
 	w.within(time.Minute, "the trimming", func() bool { return bob.Holds(ids[len(ids)-1]) && w.holders(1, ids[4]) == 3 && !bob.Holds(ids[4]) })
 	w.run(5 * time.Second)
 	trimmed := slices.DeleteFunc(ids, bob.Holds)
-	for _, limit := range []int{3, 50} {
-		first := must(bob.Read(bob.Start(), make([]store.Entry, 0, 1)))[0].Message.ID
-		page := bob.page(preview.Request{Span: preview.ByID, ID: first, Limit: 1})
+	first := must(bob.Read(bob.Start(), make([]store.Entry, 0, 1)))[0].Message.ID
+	start := bob.page(preview.Request{Span: preview.ByID, ID: first, Limit: 1})
+	for _, limit := range []int{1, 3, 50} {
+		page := start
 		var got []wire.ID
 		for len(page.Entries) > 0 {
 			page = bob.page(preview.Request{Span: preview.Before, Position: page.Entries[0].Position, Limit: limit, Bytes: preview.MaxPageBytes})
