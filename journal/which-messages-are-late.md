@@ -58,3 +58,6 @@ Most of these could be marked only together with ordinary messages, which is why
 
 **Cost.** A lookup in a map for each message that is logged, and up to 256 rows in memory for each channel. One more small file is written when a segment closes. A device that has recovered adds 8 to 13 bytes to its messages for 30 days.
 The time that this takes was not measured. A member that has given nothing up can now see the mark on a message that was only concurrent with a restored phone's.
+
+A node can also take itself for a restored one with no restore, if a copy of its disk brings back a message that it had dropped after a failed write. Its notice then causes needless marks, which the judge does not allow.
+Drawn seed 302001769 showed 169 of those once, and no longer gets there. No test shows it.
