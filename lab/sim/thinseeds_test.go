@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrel.example/skein/internal/long"
-	"kestrel.example/skein/internal/unmet"
 )
 
 func TestSeedsInWhichAPhoneWaitedAtTheWrongSource(t *testing.T) {
@@ -27,11 +26,4 @@ func TestSeedsInWhichAPhoneWaitedAtTheWrongSource(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestASeedInWhichAnOwnedChannelsMessagesAreWronglyMissing(t *testing.T) {
-	long.Skip(t)
-	t.Parallel()
-	_, err := Drawing{Size: 1, Attached: true, Previews: true, Mentions: true, MockCiphers: true}.Try(budgeted(t), 133600467)
-	unmet.Bound(t, err == nil, "two messages are reported missing, and a member in reach holds them: %.200v", err)
 }

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"errors"
+	"math"
 
+	"kestrel.example/skein/internal/base/mono"
 	"kestrel.example/skein/internal/format/fleet"
 )
 
@@ -20,4 +22,14 @@ func (c *Channel) RefusalForApp() error {
 		return nil
 	}
 	return refusal
+}
+
+// askWhatIsWithheld follows each step of the searches. Keepers that have yet to hear that the member's ban is over do not tell it
+// what they hold, so they may be withholding any ID.
+func (c *Channel) askWhatIsWithheld(now mono.Time) {
+	c.client.AskWhatIsWithheld(now, c.history)
+	lacksLifting := c.FleetRefusal() != nil && c.RefusalForApp() == nil
+	if list := c.Fleet(); lacksLifting && list != nil && c.owned.Roles().Admits(list.Fleet) {
+		c.history.Withheld(now, c.history.Unfound(math.MaxInt))
+	}
 }
