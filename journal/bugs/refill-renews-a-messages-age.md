@@ -17,3 +17,7 @@ These were rejected on paper:
 
 **Left.** If all three keepers refill before a message expires, nobody has its date, and its age counts from the first of those refills. A keeper that refilled before the limit was set goes by its own dates.
 A log is trimmed from its start, so a young copy holds up the older ones behind it. `TestAMessageExpiresThoughAllThreeKeepersHaveRefilled` is expected to fail.
+
+**A second tester, also a model, found that the fix did nothing once two members wrote at the same time.** The question listed IDs in the log's order, and its reader refused any list that did not ascend. It now takes any order.
+`TestARefilledKeeperExpiresCopiesThatAreNotInTheOrderOfTheirIDs` fails without that, and the case is `fleet_operations/refilled_keeper_expires_a_chat_of_two`.
+While one sibling is dead, no copy expires early, since one answer may come from a wrong clock. That is open: `refilled_keeper_expires_beside_a_dead_sibling`.

@@ -22,11 +22,12 @@ var ErrForgottenAnswer = errors.New("the message answers one that is older than 
 
 // checkOrder returns an error unless a new message would follow all that the app has sent, and the messages that it answers.
 func (c *Channel) checkOrder(answered []wire.ID) error {
-	err := cmp.Or(c.checkPushed(), c.checkAnswers(answered))
+	pushed := c.checkPushed()
+	err := cmp.Or(pushed, c.checkAnswers(answered))
 	if errors.Is(err, ErrBusy) { // the questions must leave
 		c.touch()
 		c.node.settle()
-		if fault := cmp.Or(c.store.Fault(), c.writer.SettingsErr()); errors.Is(fault, disk.ErrFull) { // the log cannot take what it waits for
+		if fault := cmp.Or(c.store.Fault(), c.writer.SettingsErr()); pushed != nil && errors.Is(fault, disk.ErrFull) { // the log cannot take it
 			return diskError(fault)
 		}
 	}

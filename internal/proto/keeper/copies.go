@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // One expires once a sibling has trimmed it, unless the other still holds it under a true date. So one wrong clock beside a right
 // one deletes nothing here.
 //
-//	question  kind | channel[16] | count, IDs
+//	question  kind | channel[16] | count | the IDs, in the log's order
 //	answer    an engine.AgeWord for each
 
 const (
@@ -82,7 +83,10 @@ func (k *Keeper) askAboutCopies(id wire.ChannelID) {
 	if k.cancels == nil {
 		k.cancels = map[wire.ChannelID][]func(){}
 	}
-	question := wire.AppendIDs(slices.Concat([]byte{replica.KindAges}, id[:]), ids)
+	question := binary.AppendUvarint(slices.Concat([]byte{replica.KindAges}, id[:]), uint64(len(ids)))
+	for _, message := range ids {
+		question = wire.AppendID(question, message)
+	}
 	for _, sibling := range k.List().Seats(id) {
 		if sibling.Key != k.node.Key() {
 			k.cancels[id] = append(k.cancels[id], (*host)(k).Call(sibling, question, answered))
@@ -113,7 +117,10 @@ func (k *Keeper) tellAges(from wire.Key, question []byte) (words []byte) {
 	var id wire.ChannelID
 	r := wire.NewReader(question)
 	r.Fill(id[:])
-	ids := r.IDs(nil, copiesAtOnce)
+	ids := make([]wire.ID, r.Count(copiesAtOnce))
+	for i := range ids {
+		ids[i] = r.ID()
+	}
 	c, _, refusal := k.Seat(id)
 	if r.Err() != nil || refusal != 0 || k.List().Index(from) < 0 {
 		return nil

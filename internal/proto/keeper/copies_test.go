@@ -86,3 +86,25 @@ func TestAMessageExpiresThoughAllThreeKeepersHaveRefilled(t *testing.T) {
 	w.run(keptAt.Add(ageLimit * 3 / 2).Sub(w.now))
 	unmet.Bound(t, w.stillServing(ann, id) == 0, "a message should be gone at one and a half times the age limit, and %d keepers have it", w.stillServing(ann, id))
 }
+
+func TestARefilledKeeperExpiresCopiesThatAreNotInTheOrderOfTheirIDs(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.change(func(l *fleet.List) { l.Policy.RetainAge = ageLimit })
+	ann, bob := w.attached(1), w.attached(1)
+	w.sleep(bob)
+	bob.phone.cutOff = true
+	low := bob.send("written offline")
+	old, keptAt := ann.keep("old"), w.now
+	ann.keep("a higher one")
+	w.sleep(ann)
+	w.run(ageLimit * 3 / 4)
+	w.refill(w.keepers[0])
+	bob.phone.cutOff = false
+	bob.phone.Wake(w.now)
+	w.within(5*time.Second, "the keeping", func() bool { return bob.Kept(low) })
+	w.sleep(bob)
+	if w.run(keptAt.Add(ageLimit * 3 / 2).Sub(w.now)); w.stillServing(ann, old) > 0 || w.stillServing(ann, low) != fleet.Seats {
+		t.Errorf("%d keepers have the old message, and %d the young one", w.stillServing(ann, old), w.stillServing(ann, low))
+	}
+}
