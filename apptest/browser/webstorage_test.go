@@ -44,7 +44,8 @@ func TestWebGoesOnAfterAFullDisk(t *testing.T) {
 	Eventually(t, "the browser to lose sight of its files", func() bool {
 		_ = exec.Command("sh", "-c", `cat /dev/zero >>"$0"`, ballast).Run() // it ends with an error
 		return eval[bool](b.tab, `navigator.storage.getDirectory().then(async (root) => {
-			for (let i = 0; i < 50; i++) await root.getFileHandle(crypto.randomUUID(), { create: true }).catch(() => {});
+			// Chromium crashes if a new name fits into its database and the folder's time then does not. This name never fits.
+			await root.getFileHandle(crypto.randomUUID().repeat(300), { create: true }).catch(() => {});
 			return root.getDirectoryHandle("skein-default").then(() => false, () => true);
 		})`)
 	})

@@ -24,6 +24,9 @@ Chromium gives new workers a new set of Web Locks after it has cleared a site, s
 
 A leaked lock still keeps a file from being removed. The node and `destroy` empty such a file, so that neither a redacted text nor the key stays. A folder whose files are all empty opens as a new one.
 
+**Chromium also crashed,** which a run with random faults showed after the fix above. The listing and the new mode were both suspected, and builds without each crashed as often. The cause is making or removing a file on a full disk: the crash follows when Chromium's database takes the name, and then fails to take the folder's time.
+So the node first tries to write 16 KB. If that fails it makes no file, and empties a file in place of removing it. With a random amount in that database, the last release crashed the browser in 5 of 9 runs, and a page with no node in 1 of 9. The node now did so in 0 of 18, and the database never failed (real). Another script of the site can still bring that about. No test in CI shows this crash.
+
 **Firefox** has no leak, but gives "not found" or an unknown failure on a full disk, which came out as `internal`. Any failure to open or write a file in a folder that still exists is now `full`, with the browser's own words.
 
 **Cost.** A failure of the storage that has another cause is called `full` too.

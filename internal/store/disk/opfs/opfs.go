@@ -88,11 +88,20 @@ func (f *FS) sweep(number uint64) {
 	if f.open[number] != nil || slices.Contains(slices.Collect(maps.Values(f.table.Names)), number) {
 		return
 	}
-	_, err := jscall.Await(f.dir, "removeEntry", entryOf(number))
-	if !errors.Is(named(err), disk.ErrLocked) {
+	if f.table.checkRoom() != nil {
+		f.empty(number)
+	}
+	if f.table.checkRoom() != nil {
 		return
 	}
-	// A lock that Chromium has leaked keeps the file, but its room and any redacted text must go.
+	_, err := jscall.Await(f.dir, "removeEntry", entryOf(number))
+	if errors.Is(named(err), disk.ErrLocked) { // Chromium has leaked a lock
+		f.empty(number)
+	}
+}
+
+// empty takes a stored file's room, and any redacted text, while the file itself has to stay.
+func (f *FS) empty(number uint64) {
 	if h, err := openHandle(f.dir, entryOf(number)); err == nil {
 		_ = h.Truncate(0)
 		h.close()
@@ -132,6 +141,9 @@ func (f *FS) Create(name string) (disk.File, error) {
 	number, exists := f.table.Names[name]
 	if !exists {
 		number = f.table.Serial // no two changes have the same serial, so no two names get the same number
+		if err := f.table.checkRoom(); err != nil {
+			return nil, fmt.Errorf("create %s: %w", name, cmp.Or(f.present(), err))
+		}
 	}
 	// The stored file comes first, since a name that lacks one cannot be opened on a full quota.
 	created, err := f.use(number)

@@ -97,6 +97,16 @@ func decode(stored []byte) (c content) {
 	return c
 }
 
+// checkRoom fails if the disk cannot take a few more pages. It comes before a stored file is made or removed: if Chromium cannot
+// write that into its own database, it loses sight of all the site's files, or crashes.
+func (t *table) checkRoom() error {
+	slot, size := t.slots[0], t.slots[0].size
+	if err := slot.Append(make([]byte, 4*slotStep), nil); err != nil {
+		return err
+	}
+	return slot.Truncate(size)
+}
+
 // change edits the names durably, or leaves them as they were.
 func (t *table) change(edit func(names map[string]uint64)) error {
 	next := content{t.ID, t.Serial + 1, maps.Clone(t.Names)}
