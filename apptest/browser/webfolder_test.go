@@ -74,3 +74,15 @@ func TestWebAnInterruptedCallOutlastsAFailedTakeover(t *testing.T) {
 	s.heal()
 	b.fails("waiting", "ok")
 }
+
+// Any call that a worker makes during the deletion may hang. This one says nothing at all, and the tab that ran the node has gone.
+func TestWebNoticesAnEvictionThoughItsWorkerHangs(t *testing.T) {
+	beginWeb(t)
+	s, p := startSite(t), newProfile(t)
+	leader, b := p.join(s), p.open(s.URL)
+	b.run(`void (window.Worker = class { postMessage() {} terminate() {} })`)
+	b.run(`app.start({})`)
+	leader.close()
+	Must(chromedp.Call(b.ctx, storage.ClearDataForOrigin, storage.ClearDataForOriginParams{Origin: s.URL, StorageTypes: "all"}))
+	Eventually(t, "the node to close", func() bool { return eval[string](b.tab, `app.node.closed.reason?.code ?? ""`) == "storage_lost" })
+}

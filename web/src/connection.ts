@@ -1,6 +1,7 @@
 // A tab's connection to whichever worker runs the node.
 
 import { SkeinError, STORAGE_LOST } from "./errors.js";
+import { failInStorage, makeFolder } from "./folder.js";
 import { lead } from "./leader.js";
 import { type ApiRequest, type Bytes, type Chunk, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToWorker } from "./protocol.js";
 
@@ -28,10 +29,15 @@ export class Connection {
   /** The ID of the folder that the first worker had. */
   #storage: string | undefined;
 
-  static async open(start: Omit<Start, "client">): Promise<Connection> {
+  static async open(start: Omit<Start, "client" | "found">): Promise<Connection> {
     const client = crypto.randomUUID();
     const names = namesOf(start.folder);
-    return new Connection({ ...start, client }, await Promise.all([hold(names.open, "shared"), hold(names.client(client))]));
+    const releases = await Promise.all([hold(names.open, "shared"), hold(names.client(client))]);
+    const found = await makeFolder(start.folder).catch((error: unknown) => {
+      for (const release of releases) release();
+      return failInStorage(error);
+    });
+    return new Connection({ ...start, client, found }, releases);
   }
 
   private constructor(start: Start, releases: (() => void)[]) {

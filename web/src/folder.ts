@@ -51,3 +51,5 @@ export function storageError(error: unknown): SkeinError {
   }
   return new SkeinError("full", `the browser's storage cannot be used, probably since its quota or the disk is full: ${String(error)}`);
 }
+
+export const failInStorage = (error: unknown): Promise<never> => Promise.reject(storageError(error));

@@ -7,18 +7,19 @@ import { namesOf, type Start, type ToTab } from "./protocol.js";
 
 /** How long a tab whose worker has failed waits before it starts another. */
 const RETRY_MS = 1000;
-/** How often the leader looks for its folder. */
+/** How often each tab looks for its folder. */
 const WATCH_MS = 1000;
 
 const sleep = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));
 
-/** Resolves once the folder is deleted, or the signal is aborted. A worker that was using a file at that moment may hang, and never tell. */
-async function deletion(folder: Folder, signal: AbortSignal): Promise<void> {
-  for (let deleted: boolean | void = false; !deleted && !signal.aborted; ) {
-    await sleep(WATCH_MS);
+/** Reports whether the folder was deleted before the signal was aborted. A worker that was using the storage at that moment may hang, and never tell. */
+async function deletion(folder: Folder, signal: AbortSignal): Promise<boolean> {
+  for (await sleep(WATCH_MS); !signal.aborted; await sleep(WATCH_MS)) {
     // It is not awaited past the next look, since a call during the deletion may never settle.
-    deleted = await Promise.race([isDeleted(folder).catch(() => false), sleep(WATCH_MS)]);
+    const deleted = await Promise.race([isDeleted(folder).catch(() => false), sleep(WATCH_MS)]);
+    if (deleted) return !signal.aborted;
   }
+  return false;
 }
 
 /** Runs a worker until it fails or the signal is aborted. Returns its failure, unless that leaves another tab running the node. */
@@ -30,15 +31,8 @@ async function runWorker(start: Start, signal: AbortSignal): Promise<SkeinError 
     ended.signal.addEventListener("abort", () => worker.terminate()); // a kill loses nothing that was saved
     signal.addEventListener("abort", () => resolve(undefined), { signal: ended.signal });
     worker.onmessage = ({ data }: MessageEvent<ToTab>) => {
-      switch (data.type) {
-        case "queued":
-          return void (start.known = data.folder);
-        case "leading":
-          led = true;
-          return void deletion(start.known!, ended.signal).then(() => resolve(new SkeinError("storage_lost", STORAGE_LOST)));
-        case "failed":
-          return resolve(new SkeinError(data.code, data.message));
-      }
+      if (data.type === "leading") led = true;
+      else resolve(new SkeinError(data.code, data.message));
     };
     worker.onerror = (event) => resolve(new SkeinError("start_failed", `the node did not start: ${event.message || "its script did not load, so the site may be out of reach"}`));
     worker.postMessage(start);
@@ -69,6 +63,7 @@ export function lead(start: Start, failed: (error: SkeinError) => void): () => v
   // A frozen page freezes its worker, and would keep its turn.
   const listening = new AbortController();
   const { signal } = listening;
+  void deletion(start.found, signal).then((deleted) => deleted && failed(new SkeinError("storage_lost", STORAGE_LOST)));
   addEventListener("pagehide", () => turns.abort(), { signal });
   addEventListener("pageshow", ({ persisted }) => persisted && resume(), { signal });
   document.addEventListener("freeze", () => turns.abort(), { signal });

@@ -2,7 +2,7 @@ import { type Abortable, Api, type Camel, collect, persist } from "./api.js";
 import { Channel, type ChannelStatus } from "./channel.js";
 import { Connection } from "./connection.js";
 import { SkeinError } from "./errors.js";
-import { lacks, storageError } from "./folder.js";
+import { failInStorage, lacks, storageError } from "./folder.js";
 import type { components } from "./openapi.js";
 import { type Bytes, namesOf, type Pairs } from "./protocol.js";
 
@@ -52,7 +52,7 @@ async function checkSupport(): Promise<void> {
   if (typeof document === "undefined" || !navigator.locks || !navigator.storage?.getDirectory) {
     throw new SkeinError("unsupported", "Skein needs a page on https or localhost, in a browser with Web Locks and the origin private file system");
   }
-  await navigator.storage.getDirectory().catch((error: unknown) => Promise.reject(storageError(error)));
+  await navigator.storage.getDirectory().catch(failInStorage);
 }
 
 /** Opens the node in a folder of the site's storage, and makes it if need be. The node rejoins its channels and resends what is unconfirmed. */

@@ -42,8 +42,8 @@ export interface Start {
   client: string;
   options: string;
   key: Bytes | undefined;
-  /** The folder that an earlier worker of this client had. No other is opened, or the key would be stored in it. */
-  known?: Folder | undefined;
+  /** The folder as the client found it. No later one of that name is opened, or the key would be stored in it. */
+  found: Folder;
 }
 
 export interface Failure {
@@ -53,7 +53,7 @@ export interface Failure {
 }
 
 /** What a worker tells its tab. It ends itself after a failure. */
-export type ToTab = { type: "queued"; folder: Folder } | { type: "leading" } | Failure;
+export type ToTab = { type: "leading" } | Failure;
 
 /** A worker says "started" once, and each client answers with "hello". A new client says that at once. */
 export type InLobby = { type: "started" } | { type: "hello"; client: string; key: Bytes | undefined };

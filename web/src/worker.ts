@@ -2,7 +2,7 @@
 
 import "./wasm_exec.js";
 import { type ErrorCode, SkeinError, STORAGE_LOST } from "./errors.js";
-import { type Folder, isDeleted, makeFolder, storageError } from "./folder.js";
+import { type Folder, isDeleted, failInStorage } from "./folder.js";
 import type { Host, Program } from "./host.js";
 import { type ApiRequest, type Bytes, hold, type InLobby, namesOf, outlive, type Start, type ToClient, type ToTab, type ToWorker } from "./protocol.js";
 
@@ -110,16 +110,12 @@ function admitClients(folder: string, host: Host, program: Program): void {
   lobby.postMessage({ type: "started" } satisfies InLobby);
 }
 
-const failInStorage = (error: unknown) => Promise.reject(storageError(error));
-
-async function start({ folder: name, client, options, key, known }: Start): Promise<void> {
+async function start({ folder: name, client, options, key, found: folder }: Start): Promise<void> {
   const names = namesOf(name);
-  // When Chromium deletes a site's storage, open pages and workers keep the old set of locks, and new ones get another. So the
-  // folder comes before any use of a lock: for as long as it exists, this worker has the same locks as its other users.
-  const folder = known ?? (await makeFolder(name).catch(failInStorage));
+  // When Chromium deletes a site's storage, open pages and workers keep the old set of locks, and new ones get another. The folder
+  // is older than this worker. So for as long as it exists, this worker has the same locks as its other workers.
   const { held } = await navigator.locks.query();
   if (!held?.some((lock) => lock.name === names.client(client))) return end("storage_lost", STORAGE_LOST);
-  postMessage({ type: "queued", folder } satisfies ToTab);
   await hold(names.leader);
   postMessage({ type: "leading" } satisfies ToTab);
   const go = new Go();
