@@ -38,6 +38,8 @@ The p99 wait in ms, in a channel of 450 with nine keepers, on three seeds. No ph
 | The rate triples | 1,614, 850, 776 | 1,901, 1,688, 821 |
 
 The second row is worse on all three seeds, and in two the longest wait went from 3 s to 8 s. The first seed ran on a build without the change to sessions' repeats.
+So we ran five more seeds of it, just before and just after these changes. The p99 was 860, 764, 848, 772 and 811 before, and 1,020, 768, 776, 1,065 and 803 after. The longest wait was 3.6 to 5.6 s before, and 2.1 to 5.4 s after.
+No run jammed, but a small cost is not ruled out.
 
 ## What is left
 
