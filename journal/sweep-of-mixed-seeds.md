@@ -20,8 +20,9 @@ on that commit with only the fix added, or if a package test for the cause fails
 | 301000324 `--mirrors --tunnels --sparse` | A false `Synced` | A blackhole dropped every packet with one message. The phone's neighbours had named it, but one lacking head did not end their assurance. | Fixed with the bugs of thin lines: `Synced` now ends after 10 s without a named head. |
 | 302002854 `--helpers --previews --tunnels` | Parked messages, and nothing missing | A newcomer reads 9 MB from a keeper of 19 KB/s, and stops asking a neighbour that has everything. It has 250 of 310 messages when the run ends. The run took 264 s on commit 807a83af, where the phone was as slow until 254 s. | **Open.** No fix was tried. |
 | 302001769 | 169 needless marks `Late` | A phone's failing disk dropped two of its messages, which a clone of that disk still had. When they came back, it took itself for an older copy and announced a restore. Marks then follow by design, and no order is wrong. | **Open.** It failed on commit eb43078b, and later passes only by its timing. |
+| 413000138 `--attached --previews --mentions` | 1 lost | A member with a limit of 22 KB gave up trimmed history, of which stuck keepers held two early messages. Once they served again it got one, and reported the other as a gap. That is probably the known want of room for a refill under a limit of 150 KiB, but no probe has confirmed it. The seed fails on commit 807a83af too. | **Open.** No fix was tried. |
 
-`TestSeedsThatShowOpenBugsOfMixedFeatures` has the two open seeds.
+`TestSeedsThatShowOpenBugsOfMixedFeatures` has the three open seeds.
 
 ## Phones in a hundred channels on a thin line
 
