@@ -12,7 +12,6 @@ import (
 	"kestrel.example/skein/internal/format/wire"
 	"kestrel.example/skein/internal/proto/engine"
 	"kestrel.example/skein/internal/store"
-	"kestrel.example/skein/internal/store/disk"
 	"kestrel.example/skein/lab/plan"
 )
 
@@ -53,15 +52,13 @@ func (c *chaos) probe(s *seat) {
 		uncut := c.FailedSyncs > 0 && errors.Is(err, store.ErrDamaged) && s.channel.Mending() && s.channel.Status().Recovering != "" && !s.channel.Holds(last.id)
 		return uncut || c.spell.explains(err) || errors.Is(err, errSyncFailed) && s.channel.Status().DiskError != nil
 	}
-	// A send that must wait for a disk that fails its reads says so only if that disk is not full too.
-	fullAndBlind := errors.Is(unknown, disk.ErrFull) && s.channel.ReadFault() != nil
 	switch {
 	case m.crashed:
 	case !explains(replayed) && (replayed != nil || id != last.id || !saved):
 		panic(fmt.Sprintf("key %s gave %v, and now gives %v, saved %v, %v", key, last.id, id, saved, replayed))
 	case !explains(reused) && !errors.Is(reused, engine.ErrKeyReused):
 		panic(fmt.Sprintf("key %s with another payload: %v", key, reused))
-	case !explains(unknown) && !cutting && !fullAndBlind && !errors.Is(unknown, engine.ErrUnknownAnswer):
+	case !explains(unknown) && !cutting && !errors.Is(unknown, engine.ErrUnknownAnswer):
 		panic(fmt.Sprintf("an answer to a message that does not exist: %v", unknown))
 	}
 }

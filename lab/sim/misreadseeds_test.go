@@ -11,8 +11,3 @@ func TestSeedInWhichOnlyAForgottenFleetHoldsAMessage(t *testing.T) {
 func TestSeedInWhichTheLastCopyOfAMessageIsRotten(t *testing.T) {
 	trySeed(t, Drawing{Size: 1, NoCarriers: true, Keepers: true, Mentions: true, MockCiphers: true}, 301001843)
 }
-
-// An app answers an unknown message while its disk is full, and fails its reads too.
-func TestSeedInWhichAFullDiskCannotLookUpAnAnswer(t *testing.T) {
-	trySeed(t, Drawing{Size: 1, Owned: true, Keepers: true, Attached: true, MockCiphers: true}, 302003175)
-}
