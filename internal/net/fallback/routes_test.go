@@ -29,3 +29,23 @@ func TestWhichPacketsOnlyTheTunnelCarries(t *testing.T) {
 	expect("a relay's packet, after one has come in over UDP", 0, introducer, link.KindRelay, true)
 	expect("data for a neighbour that has been quiet", time.Minute, neighbour, link.KindData, false)
 }
+
+// A firewall may block only what goes out, and a keeper may go on sending on a link from before that.
+func TestAKeepersPacketOverUDPTakesNothingOutOfTheTunnel(t *testing.T) {
+	w := runWay(t, nil, mockTunnel(t, upTo(3)))
+	var keeper netip.AddrPort
+	awaitStatus(t, w, func(Status) bool {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.current != nil {
+			for keeper = range w.current.answers {
+			}
+		}
+		return keeper.IsValid()
+	})
+	data := []byte{byte(link.KindData), 0}
+	w.Heard(keeper, data)
+	if taken, _ := w.Send(1, keeper, data); !taken {
+		t.Error("the tunnel does not carry the next packet")
+	}
+}

@@ -174,7 +174,7 @@ func (w *Way) Heard(from netip.AddrPort, packet []byte) {
 		if w.routes.note(now, from, byUDP, false); !w.needs.gainBy(w.current.answers, w.wide) {
 			w.open.raise()
 		}
-	case !fromServer(packet):
+	case !fromServer(packet) && !w.current.answers[from]: // for a server, only a probe shows that UDP passes both ways
 		w.routes.heard(now, from, packet)
 	}
 }
