@@ -6,4 +6,4 @@
 - **Fix.** Where a send would wait for either, and the channel's last write has found the disk full, it fails with that error at once.
 - **Cost.** None.
 - **Test.** `TestAReplyToAPushOnAFullDiskSaysThatItIsFull`. Its first form passed without the fix, since `ErrBusy` is an `ErrFull` too. It now refuses the error that it got then.
-- **A regression,** found by seed 950108 of `--helpers`: the fix also replaced the errors of ordinary answers, for as long as the store remembered a full disk. It now applies only while a pushed message is awaited. The seed failed without that, and passed with it. It no longer reaches that state on later commits, so no test pins it.
+- **A regression,** found by seed 950108 of `--helpers`: the fix also replaced the errors of ordinary answers, for as long as the store remembered a full disk. It now applies only while a pushed message is awaited. The seed failed without that, and passed with it. `TestSeedInWhichAFullDiskCannotLookUpAnAnswer` pins another seed, which also fails without it.
