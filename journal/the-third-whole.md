@@ -91,3 +91,8 @@ The packer is the likely place. The minute in which its disk stalled was the run
 
 The first seat's engine computed for only 27% of the time, so it was held up and not overloaded. We do not know by what. This is one natural experiment, and no proof.
 **What stands in the way** is that every message of a channel passes one engine, and a packer that is slow but alive keeps its job. Letting the quickest seat pack is the next thing to try.
+
+## The question for a second seventh
+
+After the whole we changed the window, the sessions, when phones link, and when they say `Synced`. Each was tried with at most some hundreds of phones. **Does the seventh still keep every promise with those changes, and are its waits no worse?**
+It needs the first seventh's 39 machines and its faults, since the storms of joining and waking take thousands of sessions on each keeper.
