@@ -28,7 +28,7 @@ func (s *Store) Overtaken(b *wire.Bundle, m *wire.Message) bool {
 	}
 	return slices.ContainsFunc(suspects, func(suspect past.Suspect) bool {
 		// A log that has lost its end gets that message again, after its ancestors.
-		if suspect.ID == m.ID || !s.Has(suspect.ID) && suspect.ID.Height >= s.Watermark() {
+		if suspect.ID == m.ID || !s.Has(suspect.ID) && suspect.Index > s.First().Index {
 			return false
 		}
 		follows, known := s.follows(b, m, suspect.ID)

@@ -196,3 +196,31 @@ func TestALogThatHasLostAResumptionMarksNothingThatComesBeforeItAgain(t *testing
 	must(t, errors.Join(s.Append(root), s.Append(resumed), s.Flush()))
 	same(t, "marks", marks(t, s), []bool{false, false})
 }
+
+func TestALowMessageIsNotMarkedForASuccessorThatAFailedCommitHasDropped(t *testing.T) {
+	t.Parallel()
+	d := memdisk.New()
+	s, first := open(t, d, 1), byHal(500)
+	second := byHal(501, first.ID)
+	must(t, errors.Join(s.Append(datedAt(10)), s.Flush(), s.Append(first), s.Append(second)))
+	s.Finish(s.Begin(), errInjected)
+	s.past.Watermark = 100 // as in a log that has trimmed more than it remembers
+	must(t, errors.Join(s.Append(first), s.Append(second), s.Flush()))
+	same(t, "marks", marks(t, s), []bool{false, false, false})
+}
+
+func TestAMessageIsMarkedThoughItsOvertakerIsTrimmed(t *testing.T) {
+	t.Parallel()
+	var a author
+	s, root := open(t, memdisk.New(), 1), datedAt(10)
+	resumed, forgotten := resumedAt(1000, root.ID), datedAt(600, root.ID)
+	must(t, errors.Join(s.Append(root), s.Append(resumed), s.Flush()))
+	for s.Get(resumed.ID) != nil {
+		a.chain(t, s, 8)
+		must(t, errors.Join(s.Retain(Limits{Bytes: 20_000, UpTo: s.End().Index, Proven: s.End().Index}), s.Flush()))
+	}
+	s.past.Ledgers = nil // it no longer remembers those IDs
+	if !s.Overtaken(forgotten, &forgotten.Messages[0]) {
+		t.Error("it is not overtaken")
+	}
+}

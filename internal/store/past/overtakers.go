@@ -2,6 +2,7 @@ package past
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"kestrel.example/skein/internal/format/blocked"
@@ -23,6 +24,8 @@ const fewEnds = 64
 // Suspect is a logged message that may have overtaken a new one.
 type Suspect struct {
 	ID wire.ID
+	// Index is no lower than its place in the log.
+	Index uint64
 	// Likely says to take that for granted, if the log cannot show whether the new one follows it.
 	Likely bool
 }
@@ -85,7 +88,7 @@ func (o *Overtakers) Suspects(m *wire.Message) (suspects []Suspect) {
 	if m.ID.Height <= o.spansTop {
 		for _, s := range o.spans {
 			if s.Covers(m) {
-				suspects = append(suspects, Suspect{s.by, true})
+				suspects = append(suspects, Suspect{s.by, math.MaxUint64, true})
 			}
 		}
 	}
@@ -95,7 +98,7 @@ func (o *Overtakers) Suspects(m *wire.Message) (suspects []Suspect) {
 	end, own := o.ends[m.Chain()], o.by[m.Author]
 	resumed := slices.IndexFunc(own, func(r *resumption) bool { return r.mark == m.Mark() })
 	if end.mayForkAt(m, resumed >= 0 || !end.streams && len(o.ends) <= fewEnds) {
-		suspects = append(suspects, Suspect{end.dated, resumed >= 0 && m.Date < min(end.date, own[resumed].date)})
+		suspects = append(suspects, Suspect{end.dated, end.inOrder, resumed >= 0 && m.Date < min(end.date, own[resumed].date)})
 	}
 	if len(own) == 0 && !end.mayBeForgotten(m, o.widest) {
 		return suspects
@@ -108,7 +111,7 @@ func (o *Overtakers) Suspects(m *wire.Message) (suspects []Suspect) {
 	}
 	for _, r := range slices.Backward(o.resumptions) {
 		if mayForget := r.mayForget(m, notice.Device, resumes); r.index > end.inOrder && (mayForget || end.mayBeForgotten(m, r.Restore)) {
-			suspects = append(suspects, Suspect{r.id, mayForget && m.Date < r.date})
+			suspects = append(suspects, Suspect{r.id, r.index, mayForget && m.Date < r.date})
 		}
 	}
 	return suspects
