@@ -7,6 +7,7 @@
   a mute or ban fails as `partial`. `Keep` overrides that, and `RedactAll` does not ask.
 - **Wrong guesses.** An author whose only call was a deposit went unnoted, since deposits have a path of their own. Often only the last keeper to start finds both siblings not ready, so we let one such sibling do.
   A tester then had mutes refused for good after two keepers had restarted together beside a sound third (`moderation/mute_works_after_two_keepers_restart`). It takes both siblings again, so the protection may rest on one keeper.
+  Another tester found that a keeper forgot the outage when its siblings fenced it, which `TestAKeeperThatIsFencedRemembersAnOutage` now covers. If that keeper dies, the post is void: `moderation/mute_after_outage_spares_post_after_a_keeper_dies` fails in most runs.
 - **Cost.** Three small calls for each mute, and a set of keys for each owned channel at its keepers. After an outage of the whole fleet, a member that never wakes again can be muted only with `Keep`, until the keepers that found the outage have restarted.
   That restart also ends the protection. Keepers of an earlier release give none.
 - **Tests.** `TestAMuteAfterAnOutageWaitsForItsTargetToCallTheKeepers`, `TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard`, and the case `moderation/mute_spares_confirmed_post_after_keeper_outage`.

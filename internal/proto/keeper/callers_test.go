@@ -53,3 +53,24 @@ func TestOnlyAnOutageOfAllKeepersLeavesASleeperUnheard(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeeperThatIsFencedRemembersAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newOwnedWorld(t)
+	bob := w.sleeper()
+	for _, k := range w.keepers {
+		k.start()
+	}
+	w.run(time.Minute)
+	for _, k := range w.keepers {
+		k.cutOff = true
+		w.run(20 * time.Second)
+		k.cutOff = false
+		w.run(time.Minute)
+	}
+	q := w.mod.AskAboutCaller(w.now, bob.phone.Key())
+	w.run(2 * time.Second)
+	if answered, unheard := q.End(); !answered || !unheard {
+		t.Errorf("two have answered: %v; he is unheard: %v", answered, unheard)
+	}
+}

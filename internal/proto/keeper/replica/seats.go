@@ -184,7 +184,7 @@ func (s *Seats) renew(now mono.Time) {
 	s.self.generation = Generation{s.self.generation.Count + 1, s.rand.Uint64() | 1}
 	for i := range s.shards {
 		if sh := &s.shards[i]; sh.stage != unseated {
-			*sh = shard{stage: comparing, since: sh.since, siblings: sh.siblings, abreast: sh.abreast, touchAt: sh.touchAt}
+			*sh = shard{stage: comparing, since: sh.since, siblings: sh.siblings, abreast: sh.abreast, touchAt: sh.touchAt, afterOutage: sh.afterOutage}
 		}
 	}
 	for _, p := range s.peers {
