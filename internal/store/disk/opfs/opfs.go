@@ -88,19 +88,14 @@ func (f *FS) sweep(number uint64) {
 	if f.open[number] != nil || slices.Contains(slices.Collect(maps.Values(f.table.Names)), number) {
 		return
 	}
-	if f.table.checkRoom() != nil {
-		f.empty(number)
-	}
-	if f.table.checkRoom() != nil {
-		return
-	}
-	_, err := jscall.Await(f.dir, "removeEntry", entryOf(number))
-	if errors.Is(named(err), disk.ErrLocked) { // Chromium has leaked a lock
-		f.empty(number)
+	// Chromium takes a removed file's size from a count that it never added it to. After a restart the site then seems to use 4 GB.
+	f.empty(number)
+	if f.table.checkRoom() == nil {
+		_, _ = jscall.Await(f.dir, "removeEntry", entryOf(number))
 	}
 }
 
-// empty takes a stored file's room, and any redacted text, while the file itself has to stay.
+// empty takes a stored file's room, and any redacted text, even if the file itself has to stay.
 func (f *FS) empty(number uint64) {
 	if h, err := openHandle(f.dir, entryOf(number)); err == nil {
 		_ = h.Truncate(0)
