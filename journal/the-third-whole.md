@@ -96,3 +96,20 @@ The first seat's engine computed for only 27% of the time, so it was held up and
 
 After the whole we changed the window, the sessions, when phones link, and when they say `Synced`. Each was tried with at most some hundreds of phones. **Does the seventh still keep every promise with those changes, and are its waits no worse?**
 It needs the first seventh's 39 machines and its faults, since the storms of joining and waking take thousands of sessions on each keeper.
+
+## The second seventh, at 6f2f5193: every promise kept, on far busier hosts
+
+The run took 63 core-hours. The power loss and the partition came 10 s later than in the first. **All 271.7 million deliveries and every owed push were made.**
+
+| | The first seventh | The second |
+| --- | --- | --- |
+| CPU time that the hosts took from the phones' / the keepers' machines, % | 6 / 5 | 23 / 19 |
+| The same for the packer's machine | 3 | 21 |
+| Busy channel: wait, p50 / p99, ms | 140 / 860 | 197 / 1,507 |
+| The same with both ends in the calmer half | 135 / 737 | 168 / 672 |
+| Its share of the line in a long catch-up, p50 | 0.41 | 0.30 |
+| The last wake had ended on nine machines in ten / all, s | 51 / 71 | 67 / 87 |
+
+Nearly every wait is worse. The hosts took four times as much, so these two runs cannot say whether the changes cost anything. Here the slow machines do set the p99: it is 3,342 ms among the worst tenth.
+The calmer half did no worse than before although the packer's machine lost a fifth of its time, which speaks against stolen time as the packer's trouble in the whole.
+Over 1% of the looks at the busy channel again ended before they had caught up, so the window was not the cause of that.
