@@ -40,6 +40,20 @@ None of these was traced to its end, so a pass does not show a fix. [The known i
 | 302001147 `--no-carriers --brief` | Wrongly missing | Passes on commit 31853615 |
 | 302001018 `--no-carriers --attached --tunnels --ill` | An unconfirmed message with no reported cause | **Open.** It later ends with parked messages instead. |
 
+## A second sweep, after those fixes
+
+Six more batches ran on the commits from 2ff0b587 to a8593921: **3,000 seeds, of which 14 failed. None of them is traced.**
+
+| Verdict | Seeds, less 303,000,000 |
+| --- | --- |
+| Needless marks `Late`, from 1 to 302 in a run | 1060 `--brief`, 1495 `--owned --previews --ill`, 1554 `--overrun --ill`, 1572 `--overrun --mirrors --tunnels`, 2990 `--overrun` |
+| With `--crowded`, a stall of 90 s | 468 `--mirrors --tunnels`, 929 `--no-carriers --tunnels --ill`, 1000 `--tunnels --ill`, 1241 `--attached --mirrors`, 1670 `--no-carriers --mentions --tunnels`, 2363 `--attached --ill` |
+| With `--crowded`, a false `Synced` | 2486 `--mirrors --ill` |
+| With `--crowded`, 45 deliveries lost | 1447 `--attached --brief --previews --mentions --tunnels` |
+| With `--crowded`, a message that no keeper has had | 226 `--brief --mentions --tunnels` |
+
+The needless marks came with [the wider rule for `Late`](which-messages-are-late.md): the first 1,500 seeds, from before it, had none. The test pins 1060 and 1495.
+
 ## Wrong verdicts
 
 | Seed and flags | Verdict | What had happened | The judge now |
