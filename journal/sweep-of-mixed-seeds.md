@@ -24,9 +24,9 @@ on that commit with only the fix added, or if a package test for the cause fails
 | 302002854 `--helpers --previews --tunnels` | Parked messages, and nothing missing | A newcomer reads 9 MB from a keeper of 19 KB/s, and stops asking a neighbour that has everything. It has 250 of 310 messages when the run ends. The run took 264 s on commit 807a83af, where the phone was as slow until 254 s. | **Open.** No fix was tried. |
 | 302001769 | 169 needless marks `Late` | A phone's failing disk dropped two of its messages, which a clone of that disk still had. When they came back, it took itself for an older copy and announced a restore. Marks then follow by design, and no order is wrong. | **Open.** It failed on commit eb43078b, and later passes only by its timing. |
 | 413000138 `--attached --previews --mentions` | 1 lost | A member with a limit of 22 KB gave up trimmed history, of which stuck keepers held two early messages. Once they served again it got one, and reported the other as a gap. That is probably the known want of room for a refill under a limit of 150 KiB, but no probe has confirmed it. The seed fails on commit 807a83af too. | **Open.** No fix was tried. |
-| 302002537 `--overrun --owned --previews --mentions --ill`, and 302003729 `--overrun --previews --ill` | Two marks `Late`, and one, at a member that has skipped nothing | Not found. In the second, the message is the first of a wiped phone, at height 1, and comes just after the reader's disk was full. | **Open** |
+| 302002537 `--overrun --owned --previews --mentions --ill`, and 302003729 `--overrun --previews --ill` | Two marks `Late`, and one, at a member that has skipped nothing | A successor that a failed commit had dropped passed for a trimmed one. | Fixed |
 
-`TestSeedsThatShowOpenBugsOfMixedFeatures` has the open seeds, except 302002537, which takes 100 s of CPU.
+`TestSeedsThatShowOpenBugsOfMixedFeatures` has the open seeds.
 
 ## Phones in a hundred channels on a thin line
 
@@ -42,7 +42,7 @@ None of these was traced to its end, so a pass does not show a fix. [The known i
 
 ## A second sweep, after those fixes
 
-Six more batches ran on the commits from 2ff0b587 to a8593921: **3,000 seeds, of which 14 failed. None of them is traced.**
+Six more batches ran on the commits from 2ff0b587 to a8593921: **3,000 seeds, of which 14 failed.** Those with `--crowded` are not traced.
 
 | Verdict | Seeds, less 303,000,000 |
 | --- | --- |
@@ -52,7 +52,7 @@ Six more batches ran on the commits from 2ff0b587 to a8593921: **3,000 seeds, of
 | With `--crowded`, 45 deliveries lost | 1447 `--attached --brief --previews --mentions --tunnels` |
 | With `--crowded`, a message that no keeper has had | 226 `--brief --mentions --tunnels` |
 
-The needless marks came with [the wider rule for `Late`](which-messages-are-late.md): the first 1,500 seeds, from before it, had none. The test pins 1060 and 1495.
+The needless marks were a regression of aa3d6d03, [a late change to the rule for `Late`](which-messages-are-late.md). All five seeds pass since that was mended, and `TestSeedInWhichALostSuccessorPassedForATrimmedOne` replays the first.
 
 ## Wrong verdicts
 

@@ -38,7 +38,8 @@ The counts are simulated, unless marked.
 | No dates between two resumptions | The newer one was marked at members that had both in the right order. Two existing stories failed. |
 | Mark both branches of a chain that has resumed | 34 of the 200 runs of `TestDrawnRetries` marked a new message that came in order. Without it 7 do. |
 | A walk of at most 512 bundles, with no mark past that | A tester found that a forgotten message behind 700 lines of another member lost the mark that it had had (real). |
-| A suspect that the log lacks counts as trimmed if it is low | One that a failed commit had dropped passed for that, and its predecessor was marked when it came again. Two drawn seeds showed it. Its place in the log now decides. |
+| A suspect that the log lacks counts as trimmed if it is low | One that a failed commit had dropped passed for that, and its predecessor was marked when it came again. Two drawn seeds showed it. |
+| Its place in the log decides instead | Five of 2,000 fresh seeds, and three that CI replays, then had needless marks. A suspect now counts as trimmed only if both its height and its place allow that. |
 | "All its deps are marked or older", with no walk (on paper) | One marked resumption makes every later message marked, for good. |
 | Each first message after a start says that it may be a snapshot (on paper) | Nearly every message of a phone would, and each reader would write a file for it. |
 

@@ -27,8 +27,9 @@ func (s *Store) Overtaken(b *wire.Bundle, m *wire.Message) bool {
 		return false
 	}
 	return slices.ContainsFunc(suspects, func(suspect past.Suspect) bool {
-		// A log that has lost its end gets that message again, after its ancestors.
-		if suspect.ID == m.ID || !s.Has(suspect.ID) && suspect.Index > s.First().Index {
+		// A log that has lost its end gets that message again, after its ancestors. One that was trimmed is both low and early.
+		lost := !s.Has(suspect.ID) && (suspect.ID.Height >= s.Watermark() || suspect.Index > s.First().Index)
+		if suspect.ID == m.ID || lost {
 			return false
 		}
 		follows, known := s.follows(b, m, suspect.ID)

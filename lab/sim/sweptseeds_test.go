@@ -18,9 +18,6 @@ func TestSeedsThatShowOpenBugsOfMixedFeatures(t *testing.T) {
 	}{
 		302001769: {Drawing{}, "a phone whose disk has failed takes itself for an older copy, and messages are marked late needlessly"},
 		302002854: {Drawing{Helpers: true, Previews: true, Tunnels: true}, "a newcomer reads for ten minutes from a slow keeper, beside a neighbour that has everything"},
-		302003729: {Drawing{Overrun: true, Previews: true, Ill: true}, "a member that has skipped nothing marks a message late"},
-		303001060: {Drawing{Keepers: true, Brief: true}, "after wipes and rollbacks, a message that is in order is marked late"},
-		303001495: {Drawing{Owned: true, Keepers: true, Previews: true, Ill: true}, "messages that are in order are marked late"},
 		413000138: {Drawing{Attached: true, Previews: true, Mentions: true}, "a member with a limit of 22 KB does not refill a gap that its keepers hold"},
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
@@ -31,6 +28,10 @@ func TestSeedsThatShowOpenBugsOfMixedFeatures(t *testing.T) {
 			unmet.Bound(t, err == nil, "%s: %.200v", open.story, err)
 		})
 	}
+}
+
+func TestSeedInWhichALostSuccessorPassedForATrimmedOne(t *testing.T) {
+	trySeed(t, Drawing{Size: 1, Keepers: true, Brief: true, MockCiphers: true}, 303001060)
 }
 
 // An app answers an unknown message while its disk is full, and fails its reads too.
