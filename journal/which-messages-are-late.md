@@ -63,3 +63,5 @@ The time that this takes was not measured. A member that has given nothing up ca
 
 A node can also take itself for a restored one with no restore, if a copy of its disk brings back a message that it had dropped after a failed write. Its notice then causes needless marks, which the judge does not allow.
 Drawn seed 302001769 showed 169 of those once, and no longer gets there. No test shows it.
+
+The test `TestAMessageIsMarkedThoughItsOvertakerIsTrimmed` dropped the store's ledgers without raising its watermark, which no store does. It now raises it too, and checks the same mark.

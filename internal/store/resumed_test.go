@@ -219,7 +219,7 @@ func TestAMessageIsMarkedThoughItsOvertakerIsTrimmed(t *testing.T) {
 		a.chain(t, s, 8)
 		must(t, errors.Join(s.Retain(Limits{Bytes: 20_000, UpTo: s.End().Index, Proven: s.End().Index}), s.Flush()))
 	}
-	s.past.Ledgers = nil // it no longer remembers those IDs
+	s.past.Ledgers, s.past.Watermark = nil, resumed.ID.Height+1 // it no longer remembers those IDs
 	if !s.Overtaken(forgotten, &forgotten.Messages[0]) {
 		t.Error("it is not overtaken")
 	}
