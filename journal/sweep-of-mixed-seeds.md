@@ -52,6 +52,8 @@ Six more batches ran on the commits from 2ff0b587 to a8593921: **3,000 seeds, of
 | With `--crowded`, 45 deliveries lost | 1447 `--attached --brief --previews --mentions --tunnels` |
 | With `--crowded`, a message that no keeper has had | 226 `--brief --mentions --tunnels` |
 
+That family is no worse than before its fixes: of the same 120 seeds from 304000000 with `--crowded --mix`, 21 fail on 807a83af and 14 on 49a121af. The test pins 2486.
+
 The needless marks were a regression of aa3d6d03, [a late change to the rule for `Late`](which-messages-are-late.md). All five seeds pass since that was mended, and `TestSeedInWhichALostSuccessorPassedForATrimmedOne` replays the first.
 
 ## Wrong verdicts

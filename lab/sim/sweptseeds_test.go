@@ -18,6 +18,7 @@ func TestSeedsThatShowOpenBugsOfMixedFeatures(t *testing.T) {
 	}{
 		302001769: {Drawing{}, "a phone whose disk has failed takes itself for an older copy, and messages are marked late needlessly"},
 		302002854: {Drawing{Helpers: true, Previews: true, Tunnels: true}, "a newcomer reads for ten minutes from a slow keeper, beside a neighbour that has everything"},
+		303002486: {Drawing{Keepers: true, Mirrors: true, Ill: true, Crowded: true}, "a phone in a hundred channels says that it is synced while it is behind"},
 		413000138: {Drawing{Attached: true, Previews: true, Mentions: true}, "a member with a limit of 22 KB does not refill a gap that its keepers hold"},
 	} {
 		t.Run(strconv.FormatInt(seed, 10), func(t *testing.T) {
